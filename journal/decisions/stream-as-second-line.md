@@ -1,8 +1,8 @@
-# After its witnesses restart, a shard compares itself with its stream
+# After its witnesses restart, a shard compares itself with the streams
 
-- **Decision:** While most of the starts that a roster names have ended, a shard's leader refuses requests and logs no new roster, until a store has shown that it lacks the record after the leader's last.
+- **Decision:** While most of the starts that a roster names have ended, a shard's leader refuses requests and logs no new roster, until every store has shown that it has nothing which the leader has forgotten.
 - **Status:** In use.
-- **Key figure:** One look-up in each store for each shard, after a power cut. No payment waits for it otherwise.
+- **Key figure:** After a power cut, each shard makes about four requests for each stream in each store. No payment waits for it otherwise.
 - **What lost:** Waiting for an ordinary upload, and a check by the witnesses.
 
 ## The problem
@@ -20,13 +20,21 @@ An upload would notice, but only once it had reached the end of the spool, and t
 The condition is taken from the roster, which is renewed only afterwards. So a leader that dies meanwhile leaves the check to its successor, and nothing is stored. It covers two restarts of three as well, and an abandonment, since a store has had to answer in those cases too.
 A founding roster is exempt, so that a new cluster needs no store.
 
-This rule only refuses more, so it has no model. `a_cluster_that_goes_back_with_all_its_marks_refuses_if_its_stream_is_ahead` tests it, and the simulator runs it after every power cut.
+`cold_start` in `tollgate-witness-model` checks the rule. `a_cluster_that_goes_back_with_all_its_marks_refuses_if_its_stream_is_ahead` tests it, and the simulator runs it after every power cut.
+
+## In detail: what a leader in doubt does
+
+1. It logs no time, so its watermark stays. It refuses Aborts too.
+2. In each store, its own stream must end within its spool.
+3. In each store, it reads every stream backwards as far as its watermark. It must have the record of each such payment in its range, and each input in its range must be spent, or claimed for that payment.
+4. A store counts if it has the identity that the node knows, or is an original. A file that is damaged there counts as absent.
+5. A [waiver](../fixed-bugs/silent-store-taken-for-empty.md) of the witnesses' present starts excuses the stores that do not hold it.
 
 ## What is left
 
-- The nodes must now reach a store after a power cut, and not only the witnesses.
+- The nodes must now reach every store after a power cut, and not only the witnesses.
 - The old replicas commit their new leader's first entry. A newer disk that is put back then stops with two histories, and only a restore uses it.
-- A shard whose own stream is not ahead goes on. If it had only spent a coin for another shard's payment, that coin can be spent again.
+- A shard that returns long after the others reads all that they have archived meanwhile.
 
 ## A changed test, for an independent review
 

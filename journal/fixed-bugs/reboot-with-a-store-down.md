@@ -1,7 +1,7 @@
 # After a power cut, nothing is served while one store is down
 
-- **Outcome:** Fixed by [witnesses](../../docs/replication.md). One store is enough for a witness.
-- **Test:** On real processes, `a_cluster_that_has_rebooted_goes_on_although_a_store_is_lost`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_shard_goes_on_with_two_witnesses`; attack `power-cut`.
+- **Outcome:** The wait is needed, since [a coin was spent twice without it](silent-store-taken-for-empty.md). An operator can now give the store up.
+- **Test:** On real processes, `a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_replaced`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_shard_goes_on_with_two_witnesses`; attack `power-cut`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -7,6 +7,7 @@ mod feed;
 mod folders;
 mod follow;
 mod founders;
+mod give_up_store;
 mod index;
 mod init;
 mod issuers;
@@ -75,6 +76,7 @@ enum Command {
     ///
     /// Until then, nodes that find only copies of their stores take them for mounted backups, and archive nothing.
     MoveArchive(stores::StoreArgs),
+    GiveUpStore(give_up_store::Args),
     #[command(subcommand)]
     Restore(Box<restore::RestoreCommand>),
     Upgrade(Box<upgrade::Args>),
@@ -121,6 +123,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Audit(args) => tollgate_process::finish(block_on(audit::run(args))),
         Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
+        Command::GiveUpStore(args) => tollgate_process::finish(block_on(give_up_store::run(args))),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
         Command::Follow(args) => block_on(follow::run(args)),
         Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),

@@ -8,7 +8,7 @@ use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::{Author, Authors, History};
 use tollgate_multiraft::{Bounds, Replay, StateMachine};
 use tollgate_payment::Expiry;
-use tollgate_topology::Now;
+use tollgate_topology::{Incarnation, Now};
 
 /// The work of restoring one of a lane's groups at its start.
 pub type GroupReplay<D> = Replay<GroupMachine<D>, D>;
@@ -55,7 +55,7 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.set_stalled(is_stalled))
     }
 
-    fn check_archive(&mut self, doubts: bool) -> bool {
+    fn check_archive(&mut self, doubts: Option<Vec<Incarnation>>) -> bool {
         either!(self, machine => machine.check_archive(doubts))
     }
 

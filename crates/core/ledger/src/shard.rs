@@ -8,7 +8,7 @@ use tollgate_multiraft::{Bounds, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
-use tollgate_topology::{ClientId, IdRange, Now};
+use tollgate_topology::{ClientId, IdRange, Incarnation, Now};
 
 use crate::Divergence;
 use crate::bounds::Rise;
@@ -110,11 +110,11 @@ impl<H: History> Shard<H> {
         from: Requester,
         requests: impl IntoIterator<Item = ShardRequest>,
     ) -> bool {
-        let has_diverged = self.has_diverged();
+        let (has_diverged, is_in_doubt) = (self.has_diverged(), self.uploader.is_in_doubt());
         for request in requests {
-            let would_pile_up =
-                || request.op.expects_reply() && !matches!(request.op, Op::Write(Write::Abort { .. }));
-            if self.is_stalled && self.proposer.is_some() && would_pile_up() {
+            // A home in doubt may have forgotten accepting the payment, whose claims an Abort would then release.
+            let may_abort = || !is_in_doubt && matches!(request.op, Op::Write(Write::Abort { .. }));
+            if self.is_stalled && self.proposer.is_some() && request.op.expects_reply() && !may_abort() {
                 self.refuse(from, &request);
                 continue;
             }
@@ -427,7 +427,7 @@ impl<H: History> StateMachine for Shard<H> {
             }),
         );
         self.is_stalled = false;
-        self.uploader.check(false);
+        self.uploader.check(None);
         for (to, replies) in closed.map(Proposer::close).unwrap_or_default() {
             self.parting.entry(to).or_default().extend(replies);
         }
@@ -437,8 +437,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.is_stalled = is_stalled;
     }
 
-    fn check_archive(&mut self, doubts: bool) -> bool {
-        self.uploader.check(doubts)
+    fn check_archive(&mut self, doubts: Option<Vec<Incarnation>>) -> bool {
+        let may_serve = self.uploader.check(doubts);
+        self.proposer.iter_mut().for_each(|proposer| proposer.timekeeper.is_held = !may_serve);
+        may_serve
     }
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tollgate_payment::Expiry;
-use tollgate_topology::Now;
+use tollgate_topology::{Incarnation, Now};
 use tollgate_witness_rules::Bounds;
 
 use crate::disk::{Author, Authors};
@@ -33,9 +33,9 @@ pub trait StateMachine: Sized {
     /// Called at the end of each poll. A stalled leader has waited long for its witnesses, and should refuse requests.
     fn set_stalled(&mut self, _is_stalled: bool) {}
 
-    /// Called at each poll of a leader. While it `doubts`, restarted witnesses are all that vouch for its log. Returns whether it may
+    /// Called at each poll of a leader. While it `doubts`, those starts of restarted witnesses are all that vouch for its log. Returns whether it may
     /// serve all the same, because it does not doubt or because the archive has shown nothing that this state lacks.
-    fn check_archive(&mut self, _doubts: bool) -> bool {
+    fn check_archive(&mut self, _doubts: Option<Vec<Incarnation>>) -> bool {
         true
     }
 

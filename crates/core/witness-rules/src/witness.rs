@@ -41,10 +41,15 @@ impl Witness {
 
     /// Takes what this witness's own copies in the archive hold, which may be nothing, and so becomes [`Standing::Checked`].
     pub fn take_archived(&mut self, archived: impl IntoIterator<Item = Record>) {
-        archived.into_iter().for_each(|record| self.take(record));
+        self.take_copy(archived);
         if self.standing == Standing::Unchecked {
             self.standing = Standing::Checked;
         }
+    }
+
+    /// Takes what one store's copy holds. That checks nothing, since another store may hold more.
+    pub fn take_copy(&mut self, copy: impl IntoIterator<Item = Record>) {
+        copy.into_iter().for_each(|record| self.take(record));
     }
 
     pub fn answer(&mut self, MarkRequest { asker, number, mut slots }: MarkRequest) -> MarkReply {

@@ -15,7 +15,7 @@ use crate::{
 
 /// A segment whose index has been read.
 #[derive(Clone)]
-pub struct OpenSegment(Arc<Index<SegmentHeader>>);
+pub struct OpenSegment(pub(crate) Arc<Index<SegmentHeader>>);
 
 impl OpenSegment {
     pub fn header(&self) -> &SegmentHeader {

@@ -43,6 +43,11 @@ impl WitnessCopy {
         }
     }
 
+    /// The store that it lies in.
+    pub async fn archive(&self) -> Result<Archive> {
+        Archive::open(self.store.clone(), self.ledger, self.epoch, ArchiveLimits::default()).await
+    }
+
     async fn check_epoch(&self, epoch: u32) -> Result<()> {
         Archive::open(self.store.clone(), self.ledger, epoch, ArchiveLimits::default()).await.map(drop)
     }

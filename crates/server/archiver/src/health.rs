@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tollgate_archive::Error;
 use tollgate_directory::{Alarm, AlarmKind};
-use tollgate_lane::{Phase, ReplicaStats};
+use tollgate_lane::{Phase, ReplicaStats, WitnessWait};
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
 
@@ -15,6 +15,8 @@ use crate::settings::ArchiverSettings;
 
 /// An error that may pass by itself raises an alarm once it has lasted this long. Others do so at once.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The same, while shards wait for every store.
+const PATIENCE_WHILE_STOPPED: Duration = Duration::from_secs(3);
 /// A record is late once it has waited this much longer than the interval between uploads.
 const LATE_AFTER: Duration = Duration::from_secs(20);
 
@@ -25,6 +27,8 @@ pub struct ArchiveHealth(Mutex<HealthRecord>);
 struct HealthRecord {
     /// The work that failed when it was last tried. All of it is tried again, and only a success ends its trouble.
     troubles: BTreeMap<Work, Trouble>,
+    /// By shard and store, since when a [check](crate::cold_start) has waited, and why.
+    awaited: BTreeMap<(GroupId, usize), (Instant, String)>,
     /// The latest read that failed in a way that does not pass by itself.
     failed_read: Option<FailedRead>,
     /// What is wrong with a file that this node has read back, until that file is restored.
@@ -196,8 +200,29 @@ impl ArchiveHealth {
     pub(super) fn note_store_failure(&self, number: usize, at: Option<&ArchiveLocation>, error: &Error) {
         let record = &mut *self.0.lock();
         record.figures.failures += 1;
-        let place = at.map_or_else(String::new, |location| format!("at {location}, "));
-        record.note_trouble(Work::Connect(number), error, format!("{place}{error}"));
+        record.note_trouble(Work::Connect(number), error, placed(at, error));
+    }
+
+    /// Without an error, an earlier one stands.
+    pub(super) fn note_awaited(
+        &self,
+        group: GroupId,
+        store: usize,
+        at: Option<&ArchiveLocation>,
+        error: Option<&Error>,
+    ) {
+        let awaited = &mut self.0.lock().awaited;
+        let unanswered = || (Instant::now(), placed(at, "the store has yet to answer"));
+        let (_, why) = awaited.entry((group, store)).or_insert_with(unanswered);
+        error.into_iter().for_each(|error| *why = placed(at, error));
+    }
+
+    pub(super) fn note_heard(&self, group: GroupId, store: usize) {
+        self.0.lock().awaited.remove(&(group, store));
+    }
+
+    pub(super) fn note_checked(&self, group: GroupId) {
+        self.0.lock().awaited.retain(|&(shard, _), _| shard != group);
     }
 
     /// At most one of each kind, however many shards it concerns.
@@ -224,6 +249,7 @@ impl ArchiveHealth {
             .lock()
             .all_read_since
             .map_or(0, |it| tollgate_process::wall_clock().seconds().saturating_sub(it));
+        let unread_stores = self.0.lock().unread_stores(replicas);
         let troubles = &mut self.0.lock().troubles;
         troubles.retain(|work, _| work.group().is_none_or(|group| led().any(|it| it.status.group == group)));
         if let Some((work, Trouble { message, .. })) =
@@ -236,10 +262,15 @@ impl ArchiveHealth {
         }
         let is_lasting =
             |it: &&Trouble| !it.is_mismatch && (!it.is_transient || it.since.elapsed() >= PATIENCE);
-        if let Some(Trouble { message, .. }) = troubles.values().find(is_lasting) {
+        if !unread_stores.is_empty() {
             let message = format!(
-                "{me} cannot use the archive: {message}. Shards go on, and their payments wait on disk"
+                "most witnesses have restarted, so shards of {me} refuse requests until every store has been read: {}. \
+                 Bring it back, or see `tollgate give-up-store`",
+                unread_stores.join("; ")
             );
+            raise(AlarmKind::ArchiveUnusable, None, message);
+        } else if let Some(Trouble { message, .. }) = troubles.values().find(is_lasting) {
+            let message = format!("{me} cannot use the archive: {message}. Accepted payments wait on disk");
             raise(AlarmKind::ArchiveUnusable, None, message);
         } else if let Some(FailedRead { why, .. }) = failed_read {
             raise(AlarmKind::ArchiveUnusable, None, format!("{me} cannot answer for an old payment: {why}"));
@@ -264,7 +295,29 @@ impl ArchiveHealth {
     }
 }
 
+fn placed(at: Option<&ArchiveLocation>, what: impl std::fmt::Display) -> String {
+    at.map_or_else(|| what.to_string(), |location| format!("at {location}, {what}"))
+}
+
 impl HealthRecord {
+    /// What is wrong with each store for which a shard waits. Witnesses do not say which one they lack, so it is taken to be
+    /// one that fails here too.
+    fn unread_stores(&self, replicas: &[ReplicaStats]) -> Vec<String> {
+        let mut waits = replicas.iter().filter_map(|it| it.status.witnessing.as_ref()?.wait.as_ref());
+        let do_witnesses_wait =
+            waits.any(|it| matches!(it, WitnessWait::NoQuorum { silent } if silent.is_empty()));
+        let failing = self.troubles.iter().filter_map(|(work, trouble)| match work {
+            Work::Connect(store) if do_witnesses_wait => Some((*store, trouble.since, &trouble.message)),
+            _ => None,
+        });
+        let leads =
+            |group| replicas.iter().any(|it| it.status.group == group && it.status.phase == Phase::Leading);
+        let awaited = self.awaited.iter().filter(|((group, _), _)| leads(*group));
+        let all = awaited.map(|((_, store), (since, why))| (*store, *since, why)).chain(failing);
+        let lasting = all.filter(|(_, since, _)| since.elapsed() >= PATIENCE_WHILE_STOPPED);
+        BTreeMap::from_iter(lasting.map(|(store, _, why)| (store, why.clone()))).into_values().collect()
+    }
+
     fn note_trouble(&mut self, work: Work, error: &Error, message: String) {
         let earlier = self.troubles.get(&work);
         // An outage that follows a mismatch does not resolve it.

@@ -5,7 +5,7 @@ use tollgate_lane::{
     ArchiveAnswer, HomeReplica, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SpoolTail,
     UploadOutcome, WitnessRequest,
 };
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::GroupId;
 
 /// No method blocks. Those that return nothing report the outcome of work that a lane has handed out.
@@ -15,6 +15,9 @@ pub trait ArchivingLanes: Send + Sync {
 
     /// `None` if this node has no replica of the shard, has yet to load it, or has only an uninitialized one.
     fn read_spool(&self, group: GroupId, position: u64, max_bytes: u64) -> BoxFuture<'_, Option<SpoolTail>>;
+
+    /// Those of these accepted payments that the shard's replica here has forgotten. `None` if there is no such replica.
+    fn forgotten(&self, group: GroupId, payments: Vec<Payment>) -> BoxFuture<'_, Option<Vec<PaymentId>>>;
 
     /// Asks a replica of the payment's home where its record is. The caller needs a timeout.
     fn locate(&self, payment: PaymentId, whom: HomeReplica) -> BoxFuture<'_, Option<RecordPlace>>;

@@ -9,6 +9,7 @@ use tollgate_lane::{SpoolSlice, Upload, UploadOutcome, WitnessRequest};
 use tollgate_topology::GroupId;
 
 use crate::archiver::Archiver;
+use crate::cold_start;
 use crate::health::Work;
 
 /// Returns at once. The shard's lane is told the outcome, whatever it is.
@@ -31,9 +32,11 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
 }
 
 async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
-    if upload.only_checks {
-        return check(archiver, group, &upload).await;
+    if let Some(starts) = &upload.doubts {
+        return Ok(cold_start::check(archiver, group, &upload, starts).await);
     }
+    // Another leader may have finished a check that this one began.
+    archiver.archive.health.note_checked(group);
     let _permit = archiver.uploads.acquire().await.expect("it is never closed");
     let stores = &archiver.archive.stores;
     // In an outage this spares reading the same pages from disk at every attempt.
@@ -52,21 +55,6 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
     };
     archiver.archive.health.note_success(group, archived);
     Ok(outcome)
-}
-
-async fn check(archiver: &Archiver, group: GroupId, upload: &Upload) -> Result<UploadOutcome, Error> {
-    let (stores, end) = (&archiver.archive.stores, upload.slice.end);
-    if stores.stores().is_empty() {
-        return Ok(UploadOutcome::Idle);
-    }
-    let any = stores.any().ok_or(Error::Untrusted)?;
-    let from = upload.from.cursor(any.ledger(), any.epoch().number);
-    match stores.has_record(from.epoch, from.shard(), end.position, end.serial).await? {
-        true => {
-            Err(Error::Mismatch { name: format!("record {} of the stream of shard {group}", end.position) })
-        }
-        false => Ok(UploadOutcome::Idle),
-    }
 }
 
 /// Returns at once. The shard's lane is told only if the file is there, since a leader that hears nothing asks again.

@@ -62,7 +62,8 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
     let subject = describe(&Vec::from_iter(alike.map(|(group, _)| group)));
     let why = match wait {
         WitnessWait::NoQuorum { silent } if silent.is_empty() => {
-            "all answer, but too many have restarted and cannot read the archive".into()
+            "all answer, but too many have restarted and cannot read the archive. They need every store, and their /readyz \
+             names any that they lack".into()
         }
         WitnessWait::NoQuorum { silent } => {
             let silent = Vec::from_iter(silent.iter().map(|&id| view.witnesses.name(id))).join(", ");

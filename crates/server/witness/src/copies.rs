@@ -1,29 +1,35 @@
 //! A witness's copies of its marks in the archive, which show an old disk for what it is if all witnesses get one.
 //!
-//! 1. A start is [checked](Standing::Checked) once a store has shown its copy. It takes any higher marks from that.
+//! 1. A start is [checked](Standing::Checked) once every store has answered and some store has its copy, or once an operator
+//!    has [waived](tollgate_archive::Waiver) the rest. It takes any higher marks from each copy.
 //! 2. A copy that no store has is written anew only if the disk cannot be hiding anything: no roster on it names an
 //!    earlier start of it, or one names this start.
-//! 3. From then on, every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
+//! 3. Every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
 //!    behind. So a twin or an old disk does not lower a copy for long.
 //! 4. It retires when any store has the next epoch.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::future::{BoxFuture, FutureExt, Shared, join_all};
+use futures::future::{BoxFuture, FutureExt, Shared, join_all, try_join};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tollgate_archive::{Store, WitnessCopy};
+use tollgate_archive::{Archive, Heard, Store, WitnessCopy, hear_stores};
 use tollgate_witness_rules::{Record, Standing, Witness};
 
-use crate::{ClusterId, desk::DeskQueue};
+use crate::ClusterId;
+use crate::desk::{Desk, DeskQueue};
 
 const COPY_EVERY: Duration = Duration::from_secs(1);
-/// How long a start waits for each store. It doubles while none shows a copy.
+/// How long a start waits for each store. It doubles while that store fails.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-const MAX_PATIENCE: Duration = Duration::from_secs(8);
+const MAX_PATIENCE: Duration = Duration::from_secs(32);
+/// How often a start that every store has answered looks whether its first copy has been written.
+const RECHECK_EVERY: Duration = Duration::from_millis(20);
 const STOPPED: &str = "the witness has stopped";
 
 /// Where a store is, and how to open it.
@@ -38,11 +44,27 @@ pub(crate) struct CopyFigures {
     /// For each store, when its copy was last up to date, or else when the process started.
     copied: Mutex<Vec<Instant>>,
     written_bytes: AtomicU64,
+    /// The locations of the stores that have yet to answer this start.
+    unread: Mutex<Vec<String>>,
 }
 
 impl CopyFigures {
-    pub fn new(stores: usize) -> Self {
-        Self { copied: Mutex::new(vec![Instant::now(); stores]), written_bytes: AtomicU64::new(0) }
+    pub fn new(stores: &[StoreOpener]) -> Self {
+        Self {
+            copied: Mutex::new(vec![Instant::now(); stores.len()]),
+            written_bytes: AtomicU64::new(0),
+            unread: Mutex::new(stores.iter().map(|it| it.location.clone()).collect()),
+        }
+    }
+
+    /// Why this start is not checked.
+    pub fn lack(&self) -> String {
+        match self.unread.lock().join(" and ") {
+            unread if unread.is_empty() => {
+                "no store of the archive has shown it the copy of its marks".into()
+            }
+            unread => format!("it has yet to read the copy of its marks in the archive at {unread}"),
+        }
     }
 
     pub fn lag(&self) -> Option<Duration> {
@@ -59,6 +81,9 @@ struct Copier {
     number: usize,
     /// It outlives those who stop waiting for it, so that a mount which hangs keeps only one thread.
     copy: Shared<BoxFuture<'static, WitnessCopy>>,
+    /// The store, once the witness has taken whatever copy it has.
+    heard: SetOnce<Archive>,
+    has_copy: AtomicBool,
     trouble: Arc<Trouble>,
     queue: DeskQueue,
     figures: Arc<CopyFigures>,
@@ -75,16 +100,13 @@ pub(crate) async fn keep(
     let copiers = Vec::from_iter(stores.into_iter().enumerate().map(|(number, store)| {
         let trouble = Arc::new(Trouble { location: store.location.clone(), last_logged: Mutex::default() });
         let copy = open(store, cluster, name.clone(), trouble.clone()).boxed().shared();
-        Copier { number, copy, trouble, queue: queue.clone(), figures: figures.clone() }
+        let (heard, has_copy) = Default::default();
+        Copier { number, copy, heard, has_copy, trouble, queue: queue.clone(), figures: figures.clone() }
     }));
-    let archived = if copiers.is_empty() {
+    if copiers.is_empty() {
         tracing::warn!("this witness has no `archive`, and keeps no copy of its marks");
-        Vec::new()
-    } else {
-        first_copies(&copiers).await
-    };
-    queue.visit(|desk| desk.witness.take_archived(archived)).await;
-    join_all(copiers.iter().map(Copier::run)).await;
+    }
+    tokio::join!(check(&copiers, &queue), join_all(copiers.iter().map(Copier::run)));
 }
 
 async fn open(store: StoreOpener, cluster: ClusterId, name: String, trouble: Arc<Trouble>) -> WitnessCopy {
@@ -98,61 +120,84 @@ async fn open(store: StoreOpener, cluster: ClusterId, name: String, trouble: Arc
     }
 }
 
-/// Waits until some store has a copy, and returns those of all that answer in time.
-async fn first_copies(copiers: &[Copier]) -> Vec<Record> {
-    let mut patience = FIRST_PATIENCE;
+async fn check(copiers: &[Copier], queue: &DeskQueue) {
+    let Some(start) = queue.visit(|desk| desk.witness.identity().incarnation).await else { return };
     loop {
-        let found = join_all(copiers.iter().map(|copier| copier.first_copy(patience))).await;
-        if found.iter().any(Option::is_some) {
-            return found.into_iter().flatten().flatten().collect();
+        let reads = Vec::from_iter(copiers.iter().map(Copier::until_heard));
+        let Ok(heard) = hear_stores(reads, &[start]).await;
+        if heard == Heard::AllButTheWaived {
+            tracing::warn!(
+                "an operator has stated that no disk went back, so this witness goes on without a store"
+            );
+            break;
         }
-        patience = MAX_PATIENCE.min(2 * patience);
-        sleep(COPY_EVERY).await;
+        if copiers.is_empty() || copiers.iter().any(|it| it.has_copy.load(Relaxed)) {
+            break;
+        }
+        sleep(RECHECK_EVERY).await;
     }
+    queue.visit(|desk| desk.witness.take_archived([])).await;
 }
 
 impl Copier {
-    async fn first_copy(&self, patience: Duration) -> Option<Vec<Record>> {
-        let read = async {
-            if let Some(archived) = self.read().await? {
-                return Ok(archived);
-            }
-            let own = self
-                .queue
-                .visit(|desk| needs_no_copy(&desk.witness).then(|| desk.witness.records().collect()));
-            let own =
-                own.await.context(STOPPED)?.context("its copy is missing, so its disk may be an old one")?;
-            self.write(&own).await.map(|()| own)
-        };
-        self.trouble.note(timeout(patience, read).await.context("the store does not answer").flatten())
+    async fn until_heard(&self) -> Result<Option<&Archive>, Infallible> {
+        Ok(Some(self.heard.wait().await))
     }
 
     async fn run(&self) {
         let mut ticks = interval(COPY_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut patience = FIRST_PATIENCE;
+        while self.trouble.note(self.hear(patience).await).is_none() {
+            patience = MAX_PATIENCE.min(2 * patience);
+            sleep(COPY_EVERY).await;
+        }
         loop {
             ticks.tick().await;
             self.trouble.note(self.refresh().await);
         }
     }
 
+    async fn hear(&self, patience: Duration) -> Result<()> {
+        let open = async { Ok(self.copy.clone().await.archive().await?) };
+        let both = timeout(patience, try_join(open, self.take()));
+        let (archive, _) = both.await.context("the store does not answer")??;
+        self.figures.unread.lock().retain(|it| *it != self.trouble.location);
+        _ = self.heard.set(archive);
+        Ok(())
+    }
+
     async fn refresh(&self) -> Result<()> {
-        let archived = self.read().await?;
-        let (taken, now) = (archived.clone(), Instant::now());
-        let own = self.queue.visit(|desk| {
-            let was_retired = desk.witness.standing() == Standing::Retired;
-            desk.witness.take_archived(taken.into_iter().flatten());
-            if !was_retired && desk.witness.standing() == Standing::Retired {
-                tracing::warn!("a restore has replaced this cluster, so this witness has retired for good");
-            }
-            Vec::from_iter(desk.witness.records())
+        let (archived, now) = (self.take().await?, Instant::now());
+        let has_copy = archived.is_some();
+        let own = self.queue.visit(move |Desk { witness, .. }| {
+            let may_write = has_copy || witness.standing() != Standing::Unchecked || needs_no_copy(witness);
+            may_write.then(|| Vec::from_iter(witness.records()))
         });
-        let own = own.await.context(STOPPED)?;
+        let own =
+            own.await.context(STOPPED)?.context("its copy is missing, so its disk may be an old one")?;
         if archived.as_ref() != Some(&own) {
             self.write(&own).await?;
         }
+        self.has_copy.store(true, Relaxed);
         self.figures.copied.lock()[self.number] = now;
         Ok(())
+    }
+
+    /// Gives the witness this store's copy, and returns that.
+    async fn take(&self) -> Result<Option<Vec<Record>>> {
+        let Some(archived) = self.read().await? else { return Ok(None) };
+        let taken = archived.clone();
+        let taking = self.queue.visit(|desk| {
+            let was_retired = desk.witness.standing() == Standing::Retired;
+            desk.witness.take_copy(taken);
+            if !was_retired && desk.witness.standing() == Standing::Retired {
+                tracing::warn!("a restore has replaced this cluster, so this witness has retired for good");
+            }
+        });
+        taking.await.context(STOPPED)?;
+        self.has_copy.store(true, Relaxed);
+        Ok(Some(archived))
     }
 
     async fn read(&self) -> Result<Option<Vec<Record>>> {

@@ -31,7 +31,7 @@ pub struct Desk {
     pub witness: Witness,
     disk: Disk,
     identity: Identity,
-    copies: Arc<CopyFigures>,
+    pub(crate) copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
     started: Instant,
     gathering: Gathering,

@@ -29,7 +29,7 @@ pub struct Probes {
 struct Reading {
     status: WitnessStatus,
     /// Why its replies count nowhere.
-    problem: Option<&'static str>,
+    problem: Option<String>,
 }
 
 impl Probes {
@@ -45,8 +45,8 @@ impl Probes {
             .with_state(self)
     }
 
-    pub async fn problem(&self) -> Option<&'static str> {
-        self.read().await.map_or(Some(HUNG), |reading| reading.problem)
+    pub async fn problem(&self) -> Option<String> {
+        self.read().await.map_or(Some(HUNG.into()), |reading| reading.problem)
     }
 
     async fn read(&self) -> Option<Reading> {
@@ -68,10 +68,8 @@ impl Probes {
 impl Reading {
     fn of(desk: &crate::desk::Desk) -> Self {
         let problem = match desk.witness.standing() {
-            Standing::Unchecked if !copies::is_named(&desk.witness) => {
-                Some("no store of the archive has shown it the copy of its marks")
-            }
-            Standing::Retired => Some("a restore has retired it"),
+            Standing::Unchecked if !copies::is_named(&desk.witness) => Some(desk.copies.lack()),
+            Standing::Retired => Some("a restore has retired it".into()),
             Standing::Unchecked | Standing::Checked => None,
         };
         Self { status: desk.status(), problem }
@@ -83,7 +81,7 @@ fn refuse(problem: &str) -> Refusal {
 }
 
 async fn ready(State(probes): State<Arc<Probes>>) -> Result<&'static str, Refusal> {
-    probes.problem().await.map(refuse).map_or(Ok("ready\n"), Err)
+    probes.problem().await.as_deref().map(refuse).map_or(Ok("ready\n"), Err)
 }
 
 async fn metrics(State(probes): State<Arc<Probes>>) -> Result<impl IntoResponse, Refusal> {

@@ -46,7 +46,7 @@ impl WitnessServer {
             .with_context(|| format!("cannot use {}", data_dir.display()))?;
         let start = WitnessStart { id: UNKNOWN_ID, disk: disk.id, incarnation: Incarnation(rand::random()) };
         tracing::info!(name = certificate.name, disk = disk.id.0, incarnation = %start.incarnation, "starting as a witness of {cluster}");
-        let figures = Arc::new(CopyFigures::new(stores.len()));
+        let figures = Arc::new(CopyFigures::new(&stores));
         let (desk, queue) =
             Desk::new(Witness::start(start, records), disk, identity.clone(), figures.clone());
 

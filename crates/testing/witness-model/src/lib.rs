@@ -9,10 +9,12 @@
 //! | [`group`] | Do replicas keep what was acked, and can their group always commit again? |
 //! | [`family`] | Do a new shard and a restore find the right witnesses, after splits and changes of trio? |
 //! | [`revocation`] | Can a token pay once `revoke` has returned, through nodes that have not heard of that? |
+//! | [`cold_start`] | Does a shard that has gone back with its witnesses notice what the archive knows? |
 //!
 //! Each names its rules, and the tests show what goes wrong without each one. The models share no code with the
 //! product. `journal/decisions/witness-model.md` says what they leave out.
 
+pub mod cold_start;
 pub mod family;
 pub mod group;
 mod log;

@@ -39,18 +39,6 @@ async fn nodes_that_restart_together_go_on_while_every_store_is_down() {
     cluster.assert_spendable(&coins[12..]).await;
 }
 
-#[tokio::test]
-async fn a_cluster_that_has_rebooted_goes_on_although_a_store_is_lost() {
-    let mut cluster = TestCluster::start().await;
-    let coins = cluster.coins(12).await;
-    cluster.wait_until_stores_are_known().await;
-    cluster.wait_until_marks_are_copied().await;
-    cluster.local.cut_power();
-    fs::remove_dir_all(cluster.local.archive_dir()).unwrap();
-    cluster.local.start().await.unwrap();
-    cluster.assert_spendable(&coins).await;
-}
-
 /// A witness that restarts then cannot read its copies, so the restart of a second one would stop payments.
 #[tokio::test]
 async fn zones_are_restarted_in_an_outage_only_as_long_as_payments_go_on() {

@@ -85,9 +85,10 @@ async fn old_disks_are_noticed_although_a_witness_is_as_old_and_the_only_store_w
     fs::rename(&first, first.with_extension("away")).unwrap();
     // Two witnesses have the mark, so one of those that are left does.
     cluster.swap_disks(&ALL, &[0]);
-    cluster.wait_until_a_loss_is_noticed().await;
+    cluster.wait_for_alarm(AlarmKind::ArchiveUnusable, "until every store has been read").await;
     assert_refuses(&cluster, &rivals).await;
     fs::rename(first.with_extension("away"), &first).unwrap();
+    cluster.wait_until_a_loss_is_noticed().await;
     assert_refuses(&cluster, &rivals).await;
 }
 

@@ -22,6 +22,8 @@ pub async fn audit_books(source: &Source, scratch: &Path, limits: Limits) -> Res
 }
 
 /// Checks the same since the ledger began, and every hash and signature. The latest export must then agree.
+///
+/// A shard that has stopped holds the watermark back, so coins that are spent twice are also sought beyond it.
 pub async fn audit_history(
     source: &Source,
     issuer: PublicKey,
@@ -37,9 +39,14 @@ pub async fn audit_history(
         false => Unspent::at(source, time, scratch, limits).await?,
     };
     let totals = verified.totals();
-    totals.check(
-        over_all_ranges(limits, |range| compare(verified.range(range), exported.range(range))).await?,
-    )?;
+    let check = |range| {
+        let (verified, exported) = (verified.clone(), exported.range(range));
+        async move {
+            let tally = compare(verified.range(range), exported).await?;
+            verified.check_later_spends(range).await.map(|()| tally)
+        }
+    };
+    totals.check(over_all_ranges(limits, check).await?)?;
     if (Totals { last_issuer: totals.last_issuer, ..exported.totals() }) != totals {
         return Err(Violation::WrongExport.into());
     }

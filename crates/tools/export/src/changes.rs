@@ -21,7 +21,7 @@ use crate::{Error, LastIssuer, Result, Source, Totals, Violation};
 /// In each share, so that one segment is checked while others are on their way.
 const STREAMS_AT_ONCE: usize = 3;
 
-/// The payments of one epoch that are later than `from`, and no later than `to`.
+/// The payments of one epoch that are later than `from`, and no later than `to`. With `u64::MAX`, all that are archived.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Step {
     pub from: Frontier,
@@ -105,8 +105,10 @@ impl Sorter {
             while walk.place.watermark < to {
                 let start @ Place { cursor, watermark } = walk.place;
                 let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
-                let Segment { header, mut payments } =
-                    self.source.segment_at(&cursor).await?.ok_or(incomplete)?;
+                let Segment { header, mut payments } = match self.source.segment_at(&cursor).await? {
+                    None if to == u64::MAX => break,
+                    segment => segment.ok_or(incomplete)?,
+                };
                 // The hash chain covers the rows' timestamps, but not the header's.
                 let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
                 waiting.extend(walk.pass(&SegmentHeader { earliest, ..header })?);

@@ -19,7 +19,7 @@ use crate::run::{RunWriter, Sink};
 use crate::source::Leg;
 use crate::stores::Stores;
 use crate::tasks::spawn;
-use crate::{Error, Limits, Result, Source, Tally, Totals};
+use crate::{Error, Limits, Result, Source, Tally, Totals, Violation};
 
 /// The ledger at one time. Cloning is cheap, and many ranges may be read at once.
 #[derive(Clone)]
@@ -41,6 +41,8 @@ struct Request {
 
 struct Runs {
     runs: Vec<(Stores, Run)>,
+    /// The changes of the payments after the time, if the whole history is verified.
+    later: Vec<(Stores, Run)>,
     /// What they began from.
     base: Manifest,
     totals: Totals,
@@ -101,6 +103,24 @@ impl Unspent {
         Ok(coins.tally())
     }
 
+    /// Checks that no payment after the time spends a coin that any other has spent. Its parent may not be archived yet, so
+    /// that is all that can be asked of it.
+    pub(crate) async fn check_later_spends(&self, range: FineRange) -> Result<()> {
+        let runs = self.state.lock().await.0.clone();
+        if runs.later.is_empty() {
+            return Ok(());
+        }
+        let mut merge =
+            Merge::open(&[&runs.runs[..], &runs.later].concat(), range, self.request.limits).await?;
+        while let Some(rows) = merge.next().await? {
+            let spends = Vec::from_iter(rows.iter().filter(|row| row.spent).map(|row| row.coin().coin));
+            if let Some(pair) = spends.windows(2).find(|pair| pair[0] == pair[1]) {
+                return Err(Violation::SpentTwice(pair[0]).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Starts again without a file, which is damaged or has been deleted for a newer export.
     async fn do_without(&self, name: String, used: &Arc<Runs>) -> Result<()> {
         let (runs, lost) = &mut *self.state.lock().await;
@@ -153,6 +173,10 @@ impl Request {
         )
         .await?;
         let scratch = Stores::new(source.ledger(), vec![store]);
+        let sorter = |step: Step, ledger| {
+            let sink = Sink { stores: scratch.clone(), stamp: step.stamp(), limits };
+            Sorter { source: source.clone(), step, sink, ledger, rotations: rotations.clone() }
+        };
 
         let mut next = Some(source.leg_after(base.as_ref().map(|it| &it.frontier)));
         let base = base.unwrap_or_default();
@@ -161,30 +185,46 @@ impl Request {
             next.filter(|it| it.is_first || it.from.time < it.cut.unwrap_or(time))
         {
             let step = Step { from, to: cut.unwrap_or(time), is_first };
-            let sink = Sink { stores: scratch.clone(), stamp: step.stamp(), limits };
-            let sorter =
-                Arc::new(Sorter { source: source.clone(), step, sink, ledger, rotations: rotations.clone() });
-            let shares =
-                Vec::from_iter((0..limits.tasks).map(|it| spawn(sorter.clone().sort(it, limits.tasks))));
-            sorter.step.apply(&mut tail, try_join_all(shares).await?);
+            sort(sorter(step, ledger), &mut tail).await?;
             next = cut.map(|_| source.leg_after(Some(&tail.frontier)));
+        }
+        let mut later = Manifest::default();
+        if ledger.is_some() {
+            // Their signatures are left out, since an issuer may have come after the rotations were read.
+            let step = Step { from: tail.frontier.clone(), to: u64::MAX, is_first: false };
+            sort(sorter(step, None), &mut later).await?;
         }
 
         let sink = Sink { stores: scratch.clone(), stamp: tail.stamp(), limits };
         let mut runs = Vec::from_iter(base.runs().map(|run| (source.stores.clone(), run.clone())));
         runs.extend(tail.changes.into_iter().map(|run| (scratch.clone(), run)));
-        while runs.len() > limits.runs {
-            runs.sort_by_cached_key(|(_, run)| rows_in(run));
-            let smallest = Vec::from_iter(runs.drain(..limits.runs.min(runs.len() - limits.runs + 1)));
-            let (mut merge, mut writer) =
-                (Merge::open(&smallest, FineRange::ALL, limits).await?, RunWriter::new(&sink));
-            while let Some(rows) = merge.next().await? {
-                writer.push(&rows).await?;
-            }
-            runs.push((scratch.clone(), writer.finish().await?));
-        }
-        Ok(Runs { runs, base, totals: tail.totals, _scratch: folder })
+        let later = Vec::from_iter(later.changes.into_iter().map(|run| (scratch.clone(), run)));
+        let (runs, later) = (merge_down(runs, &sink).await?, merge_down(later, &sink).await?);
+        Ok(Runs { runs, later, base, totals: tail.totals, _scratch: folder })
     }
+}
+
+async fn sort(sorter: Sorter, manifest: &mut Manifest) -> Result<()> {
+    let (tasks, sorter) = (sorter.sink.limits.tasks, Arc::new(sorter));
+    let shares = Vec::from_iter((0..tasks).map(|it| spawn(sorter.clone().sort(it, tasks))));
+    sorter.step.apply(manifest, try_join_all(shares).await?);
+    Ok(())
+}
+
+/// Merges the smallest runs until few enough are left to be read at once.
+async fn merge_down(mut runs: Vec<(Stores, Run)>, sink: &Sink) -> Result<Vec<(Stores, Run)>> {
+    let limits = sink.limits;
+    while runs.len() > limits.runs {
+        runs.sort_by_cached_key(|(_, run)| rows_in(run));
+        let smallest = Vec::from_iter(runs.drain(..limits.runs.min(runs.len() - limits.runs + 1)));
+        let (mut merge, mut writer) =
+            (Merge::open(&smallest, FineRange::ALL, limits).await?, RunWriter::new(sink));
+        while let Some(rows) = merge.next().await? {
+            writer.push(&rows).await?;
+        }
+        runs.push((sink.stores.clone(), writer.finish().await?));
+    }
+    Ok(runs)
 }
 
 /// The unspent coins of a range, in the order of their IDs.

@@ -14,7 +14,7 @@ use tollgate_archive_rules::StreamCursor;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::Now;
+use tollgate_topology::{Incarnation, Now};
 
 use super::{Spool, SpoolCut, SpoolFront, SpoolSlice, SpoolStart};
 use crate::ShardState;
@@ -50,9 +50,9 @@ pub struct Upload {
     /// The archive must have the sealed IDs up to here, or it is an old copy.
     pub horizon: Expiry,
     pub slice: SpoolSlice,
-    /// Nothing is to be written. The outcome is `Diverged` if any store has the record after the slice, and otherwise `Idle` once
-    /// one store has answered.
-    pub only_checks: bool,
+    /// If this is set, nothing is to be written. The shard doubts these starts of its witnesses, and the outcome is `Idle` only if
+    /// no store has anything that it has forgotten.
+    pub doubts: Option<Vec<Incarnation>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,7 +76,7 @@ pub(crate) enum UploadStep {
     Upload(Upload),
 }
 
-/// How far a leader has got in showing that the archive has nothing beyond its spool.
+/// How far a leader has got in showing that the archive has nothing that it has forgotten.
 #[derive(Default, Clone, Copy, PartialEq)]
 enum Check {
     #[default]
@@ -90,6 +90,7 @@ enum Check {
 pub(crate) struct Uploader {
     is_under_way: bool,
     check: Check,
+    doubts: Vec<Incarnation>,
     /// The upload under way only checks.
     only_checks: bool,
     /// When the interval between uploads ends. `None` at first, and after a failure.
@@ -123,16 +124,21 @@ impl Uploader {
     }
 
     /// Returns whether the check is needless or has passed.
-    pub fn check(&mut self, is_needed: bool) -> bool {
+    pub fn check(&mut self, doubts: Option<Vec<Incarnation>>) -> bool {
         self.check = match self.check {
-            _ if !is_needed => Check::Needless,
+            _ if doubts.is_none() => Check::Needless,
             Check::Needless => {
                 self.pause_until = Now::ZERO;
                 Check::Due
             }
             begun => begun,
         };
-        matches!(self.check, Check::Needless | Check::Passed)
+        self.doubts = doubts.unwrap_or_default();
+        !self.is_in_doubt()
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.check, Check::Due | Check::Asked)
     }
 
     /// Returns the next step if one is due. Only a leader calls this.
@@ -144,7 +150,7 @@ impl Uploader {
     ) -> Option<UploadStep> {
         let (spool, position) = (state.spool(), state.spool().front().place().position);
         let is_paused = now < self.pause_until && self.stepped_at == (position, spool.cut);
-        if matches!(self.check, Check::Due | Check::Asked) {
+        if self.is_in_doubt() {
             if self.is_under_way || is_paused {
                 return None;
             }
@@ -152,8 +158,8 @@ impl Uploader {
             self.stepped_at = (position, spool.cut);
             let slice =
                 state.read_spool(SpoolStart::Position(spool.end().position), 0).expect("that is its end");
-            let (from, horizon) = (spool.front(), state.horizon());
-            return Some(UploadStep::Upload(Upload { from, horizon, slice, only_checks: true }));
+            let (from, horizon, doubts) = (spool.front(), state.horizon(), Some(self.doubts.clone()));
+            return Some(UploadStep::Upload(Upload { from, horizon, slice, doubts }));
         }
         let phase = f64::from(state.range().first) / (1u64 << 32) as f64;
         let share = if self.was_early { 1.0 } else { 0.5 + (phase + 0.5).fract() };
@@ -189,7 +195,7 @@ impl Uploader {
             from: spool.front(),
             horizon: state.horizon(),
             slice,
-            only_checks: false,
+            doubts: None,
         }))
     }
 

@@ -96,7 +96,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_serving = self.is_serving();
         self.state_mut().filter(|_| is_serving).is_some_and(|state| {
             let doubts = io.witnesses.have_most_restarted(&state.roster);
-            !state.machine.check_archive(doubts)
+            !state.machine.check_archive(doubts.then(|| io.witnesses.last_incarnations(&state.roster)))
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::Now;
+use tollgate_topology::{Incarnation, Now};
 use tollgate_witness_rules::{
     Abandonment, Roster, Seat, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
 };
@@ -148,6 +148,12 @@ impl Contacts {
         };
         roster.seats.iter().any(|seat| seat.incarnation.is_some())
             && roster.seats.iter().filter(may_run).count() <= roster.seats.len() / 2
+    }
+
+    /// Of the roster's witnesses that are not abandoned.
+    pub fn last_incarnations(&self, roster: &Roster) -> Vec<Incarnation> {
+        let left = roster.ids().filter(|id| !self.abandonment.gone.contains(id));
+        left.filter_map(|id| Some(self.last_start(id)?.incarnation)).collect()
     }
 
     /// Returns whether it is news.

@@ -33,7 +33,6 @@ use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result, Sealed
 
 /// How long a read waits for one store before it asks the next as well.
 const NEXT_STORE_AFTER: Duration = Duration::from_millis(250);
-const LAST_STORE_WITHIN: Duration = Duration::from_secs(1);
 /// A node's probes in one store take turns among this many names, so that a new one leaves the confirmed one in place.
 const PROBE_SLOTS: u32 = 16;
 
@@ -274,25 +273,6 @@ impl Mirrors {
         serial: u64,
     ) -> Result<Option<OpenSegment>> {
         self.on_first(|store| store.segment_holding(epoch, shard, position, serial), Option::is_some).await
-    }
-
-    /// Whether any store has this record of a stream. It needs one store, and gives the others a little longer.
-    pub async fn has_record(&self, epoch: u32, shard: u32, position: u64, serial: u64) -> Result<bool> {
-        let ask = |store| Mirror::read(store, move |it| it.segment_holding(epoch, shard, position, serial));
-        let (mut asked, mut outcome) =
-            (FuturesUnordered::from_iter(self.stores.iter().map(ask)), Err(Error::Untrusted));
-        loop {
-            let next = if outcome.is_ok() {
-                timeout(LAST_STORE_WITHIN, asked.next()).await
-            } else {
-                Ok(asked.next().await)
-            };
-            match next {
-                Ok(Some(Ok(Some(_)))) => return Ok(true),
-                Ok(Some(answer)) => outcome = outcome.or(answer.map(|_| false)),
-                Ok(None) | Err(_) => return outcome,
-            }
-        }
     }
 
     /// See [`Archive::read_records`].

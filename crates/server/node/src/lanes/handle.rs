@@ -14,7 +14,7 @@ use tollgate_lane::{
     ReplicaStats, SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, OwnSlowness, Route};
 use tollgate_witness_rules::{LastResort, MarkReply};
 
@@ -197,6 +197,11 @@ impl ArchivingLanes for Lanes {
             let input = |reply| LaneInput::ReadSpool { group, position, max_bytes, reply };
             self.call(self.index_of(group.lane_key()), input).await.ok().flatten()
         })
+    }
+
+    fn forgotten(&self, group: GroupId, payments: Vec<Payment>) -> BoxFuture<'_, Option<Vec<PaymentId>>> {
+        let input = move |reply| LaneInput::Forgotten(group, payments, reply);
+        Box::pin(async move { self.call(self.index_of(group.lane_key()), input).await.ok().flatten() })
     }
 
     fn locate(&self, payment: PaymentId, whom: HomeReplica) -> BoxFuture<'_, Option<RecordPlace>> {

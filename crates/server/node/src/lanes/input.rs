@@ -7,7 +7,7 @@ use tollgate_lane::{
     HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, Op, RecordPlace, ShardReply, SpoolTail,
 };
 use tollgate_multiraft::disk::DiskDone;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::{ClientId, GroupId, NodeId};
 
 pub enum LaneInput {
@@ -25,6 +25,7 @@ pub enum LaneInput {
         max_bytes: u64,
         reply: oneshot::Sender<Option<SpoolTail>>,
     },
+    Forgotten(GroupId, Vec<Payment>, oneshot::Sender<Option<Vec<PaymentId>>>),
     AskShard(ClientId, Box<Op>, oneshot::Sender<Option<ShardReply>>),
     Stats(oneshot::Sender<LaneStats>),
     Locate(PaymentId, HomeReplica, oneshot::Sender<RecordPlace>),

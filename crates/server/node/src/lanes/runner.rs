@@ -239,6 +239,7 @@ impl<'a> LaneRunner<'a> {
             LaneInput::ReadSpool { group, position, max_bytes, reply } => {
                 _ = reply.send(lane.spool_tail(group, position, max_bytes));
             }
+            LaneInput::Forgotten(group, payments, reply) => _ = reply.send(lane.forgotten(group, &payments)),
             LaneInput::Stats(reply) => _ = reply.send(lane.stats()),
         }
     }

@@ -1,6 +1,6 @@
 use std::fs;
 
-use tollgate_archive::{ArchiveLimits, Epoch, EpochCut, Predecessor, WitnessCopy, names};
+use tollgate_archive::{ArchiveLimits, Epoch, EpochCut, Predecessor, Waiver, WitnessCopy, names};
 
 use super::*;
 
@@ -118,17 +118,25 @@ async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() 
 
 /// A pipe that has no writer cannot be opened.
 #[tokio::test]
-async fn a_store_that_hangs_holds_up_no_start_no_mark_and_no_other_copy() {
+async fn a_store_that_hangs_leaves_a_start_unchecked_and_holds_up_no_mark_and_no_other_copy() {
     let (site, mut node, old_disk) = stopped_witness().await;
     let file = site.stores[0].join(names::witness_copy(0, "w"));
     fs::remove_file(&file).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
     fs::write(site.marks_file(), old_disk).unwrap();
     let _witness = site.start().await;
-    assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
+    until(async || count_in(&node.ask(None).await) == Some(2)).await;
     let naming = naming_mark(&mut node, 2, 5).await;
     assert_eq!(count_in(&node.ask(naming).await), Some(5));
     until(async || archived_count(&site, 1).await == Some(5)).await;
+    until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 2)).await;
+    let reply = node.ask(None).await;
+    assert_eq!(reply.standing, Standing::Unchecked);
+
+    let left = WitnessCopy::new(Store::directory(&site.stores[1]).unwrap(), CLUSTER.ledger, 0, "w");
+    let waiver = Waiver { starts: [reply.from.incarnation.to_string()].into(), stores: 1 };
+    left.archive().await.unwrap().store_waiver(&waiver).await.unwrap();
+    node.read_until(Standing::Checked).await;
     // The test could not end while a thread still waited.
     let _writer = fs::File::options().read(true).write(true).open(&file).unwrap();
     fs::remove_file(file).unwrap();

@@ -63,8 +63,6 @@ impl Site {
     }
 
     async fn start(&self) -> WitnessServer {
-        // The port of a witness that has stopped is closed by another thread.
-        until(async || TcpListener::bind(self.address).await.is_ok()).await;
         self.start_as("w", CLUSTER, self.address).await.unwrap()
     }
 
@@ -83,7 +81,10 @@ impl Site {
         let founding_data = self.folder.path().join("founding");
         let config =
             WitnessConfig { cluster, data_dir: self.data_dir(), founding_data, stores: stores.collect() };
-        WitnessServer::start(config, identity, TcpListener::bind(at).await?)
+        // The port of a witness that has stopped is closed by another thread, or by a child that another test is starting.
+        let mut listener = None;
+        until(async || TcpListener::bind(at).await.map(|it| listener = Some(it)).is_ok()).await;
+        WitnessServer::start(config, identity, listener.unwrap())
     }
 
     fn node_identity(&self) -> Identity {

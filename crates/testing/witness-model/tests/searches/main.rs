@@ -1,5 +1,6 @@
 //! What is searched, and the verdict that each search must reach. `--nocapture` prints sizes and counterexamples.
 
+mod cold_start;
 mod family;
 mod group;
 mod numbers;

@@ -66,6 +66,36 @@ async fn a_double_spend_is_found_across_an_export() {
     assert_eq!(violation(model.exporter().await.export_now().await), Violation::NoCoin(coin.coin));
 }
 
+/// Archives the payment while all other shards are stopped, so that it stays beyond the lowest watermark.
+async fn archive_alone(model: &mut Model, draft: &Draft) {
+    let signed = model.sign(draft);
+    let home = model.home_of(&signed.id());
+    model.accept(signed);
+    model.upload(home).await;
+}
+
+#[tokio::test]
+async fn a_double_spend_is_found_beyond_the_lowest_watermark() {
+    for is_first_beyond in [false, true] {
+        let (mut model, coin) = sound_ledger().await;
+        archive_alone(&mut model, &spend(coin)).await;
+        if !is_first_beyond {
+            model.upload_all().await;
+        }
+        audit(&model).await.unwrap();
+        archive_alone(&mut model, &spend(coin)).await;
+        assert_eq!(violation(audit(&model).await), Violation::SpentTwice(coin.coin));
+    }
+}
+
+#[tokio::test]
+async fn a_spend_beyond_the_lowest_watermark_may_lack_its_parent() {
+    let (mut model, coin) = sound_ledger().await;
+    let unarchived = model.sign(&spend(coin));
+    archive_alone(&mut model, &spend(unarchived.payment().spend(0))).await;
+    assert_eq!(audit(&model).await.unwrap().totals.payments, 40);
+}
+
 #[tokio::test]
 async fn a_spend_without_a_parent_is_found() {
     let (mut model, coin) = sound_ledger().await;

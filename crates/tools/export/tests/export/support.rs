@@ -153,6 +153,10 @@ impl Model {
         self.shards.push(self.shard(upper, serial));
     }
 
+    pub fn home_of(&self, id: &PaymentId) -> usize {
+        self.shards.iter().position(|shard| shard.range.contains(id)).unwrap()
+    }
+
     pub fn shards(&self) -> usize {
         self.shards.len()
     }

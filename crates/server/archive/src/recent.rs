@@ -1,0 +1,85 @@
+//! Reading one store's streams from their ends backwards, for a shard that may have gone back in time.
+//!
+//! It goes by listings and not by the hash chain, so neither a gap nor a split that is not archived hides what lies beyond. A
+//! damaged file counts as one that this store lacks.
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::{TryFutureExt, future::ready};
+use tollgate_archive_rules::{Accepted, Record, names};
+
+use crate::{Archive, Error, OpenSegment, Result};
+
+const STREAMS_AT_ONCE: usize = 16;
+/// Each holds up to 64 MiB.
+const SEGMENTS_AT_ONCE: usize = 2;
+
+impl Archive {
+    /// Whether the shard's stream has a record at `position`, or any later one.
+    pub async fn stream_passes(&self, shard: u32, position: u64) -> Result<bool> {
+        let Some((start, name)) = self.newest_first(shard).try_next().await? else { return Ok(false) };
+        Ok(start >= position || self.open_sound(&name).await?.is_some_and(|it| it.holds(position)))
+    }
+
+    /// The payments of all streams whose timestamps are above `time`, a segment's worth at a time, in no order.
+    pub fn payments_after(&self, time: u64) -> BoxStream<'_, Result<Vec<Accepted>>> {
+        let shards =
+            async move { self.store.numbered_folders(&names::streams(self.epoch().number), 16).await };
+        let names = shards.map_ok(move |shards| {
+            stream::iter(shards)
+                .flat_map_unordered(STREAMS_AT_ONCE, move |shard| self.segments_after(shard, time))
+        });
+        let read = move |name: String| async move {
+            let payments =
+                unless_damaged(self.read_segment(&name).await)?.into_iter().flat_map(|it| it.payments);
+            Ok(payments.filter(|it| it.timestamp > time).collect())
+        };
+        names.try_flatten_stream().map_ok(read).try_buffer_unordered(SEGMENTS_AT_ONCE).boxed()
+    }
+
+    /// Timestamps ascend within a stream, so the first segment that ends too early ends the search.
+    fn segments_after(&self, shard: u32, time: u64) -> BoxStream<'_, Result<String>> {
+        let dated = self.newest_first(shard).and_then(move |(_, name)| async move {
+            Ok((unless_damaged(self.ends_by(&name, time).await)?, name))
+        });
+        dated.try_take_while(|(is_early, _)| ready(Ok(!is_early))).map_ok(|(_, name)| name).boxed()
+    }
+
+    /// Whether the segment has a last payment, at or below `time`. Its watermark may be lower than that payment's timestamp.
+    async fn ends_by(&self, name: &str, time: u64) -> Result<bool> {
+        let Some(segment) = self.open_sound(name).await?.filter(|it| it.header().earliest <= time) else {
+            return Ok(false);
+        };
+        let last = segment.header().end.position - 1 - u64::from(segment.header().split.is_some());
+        let (records, _) = self.read_records(&segment, last, 0).await?;
+        Ok(matches!(records.first(), Some(Record::Payment(it)) if it.timestamp <= time))
+    }
+
+    /// The first position and the name of each segment. A folder is listed only when its turn comes.
+    fn newest_first(&self, shard: u32) -> BoxStream<'_, Result<(u64, String)>> {
+        let folders = async move {
+            let stream = names::stream(self.epoch().number, shard);
+            let mut folders = self.store.folders(&stream).await?;
+            folders.sort_unstable();
+            Ok(stream::iter(folders.into_iter().rev().map(move |folder| Ok(format!("{stream}/{folder}")))))
+        };
+        let list = move |folder: String| async move {
+            let listed = self.store.list(&folder).await?.into_iter();
+            let mut segments =
+                Vec::from_iter(listed.filter_map(|it| Some((names::parse_segment(&it)?.0, it))));
+            segments.sort_unstable();
+            Result::<_>::Ok(stream::iter(segments.into_iter().rev().map(Ok)))
+        };
+        folders.try_flatten_stream().and_then(list).try_flatten().boxed()
+    }
+
+    async fn open_sound(&self, name: &str) -> Result<Option<OpenSegment>> {
+        Ok(unless_damaged(self.read_index::<Accepted>(name).await)?.map(|index| OpenSegment(index.into())))
+    }
+}
+
+fn unless_damaged<T: Default>(read: Result<T>) -> Result<T> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(T::default()),
+        read => read,
+    }
+}

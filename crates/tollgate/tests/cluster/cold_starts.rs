@@ -1,0 +1,127 @@
+//! Every node and witness starts again, on disks that may be old ones, and only the archive can tell.
+
+use std::fs;
+use std::path::Path;
+
+use tollgate_admin::AlarmKind;
+use tollgate_payment::{Input, SignedPayment};
+
+use crate::archive::{copy, spec};
+use crate::backups::{A_WHILE, COPIES_OF_MARKS};
+use crate::commands::{refusal_of, tollgate};
+use crate::old_disks::{ALL, spend_after_a_backup};
+use crate::programs::run;
+use crate::support::*;
+
+impl TestCluster {
+    /// Does not wait until they are ready.
+    fn power_on(&mut self) {
+        self.local.processes().for_each(|it| it.start().unwrap());
+    }
+
+    async fn assert_waits_for(&self, store: &Path, payment: &SignedPayment) {
+        let words = format!("until every store has been read: at {},", store.display());
+        self.wait_for_alarm(AlarmKind::ArchiveUnusable, &words).await;
+        let answer = self.via(0).with_deadline(A_WHILE).submit(payment).await;
+        assert!(!matches!(answer, Ok(()) | Err(tollgate_client::Error::Rejected(_))), "{answer:?}");
+    }
+}
+
+async fn after_a_power_cut() -> (TestCluster, Vec<Input>) {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let coins = cluster.coins(24).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.wait_until_marks_are_copied().await;
+    cluster.local.cut_power();
+    (cluster, coins)
+}
+
+#[tokio::test]
+async fn a_cluster_that_went_back_waits_for_the_only_store_that_knows_better() {
+    let (mut cluster, _, [first, rival]) = spend_after_a_backup(&[]).await;
+    cluster.local.cut_power();
+    let [knowing, behind] = cluster.local.archive_dirs();
+    fs::remove_dir_all(behind.join("epochs/000000/streams")).unwrap();
+    copy(&behind.with_extension("old-marks"), &behind.join(COPIES_OF_MARKS));
+    fs::rename(&knowing, knowing.with_extension("away")).unwrap();
+    cluster.swap_disks(&ALL, &ALL);
+    cluster.wait_for_alarm(AlarmKind::ArchiveUnusable, &knowing.display().to_string()).await;
+    cluster.assert_refuses(0, first.id(), &rival).await;
+    cluster.assert_waits_for(&knowing, &rival).await;
+
+    fs::rename(knowing.with_extension("away"), &knowing).unwrap();
+    for witness in ALL {
+        cluster.local.witness_mut(witness).wait_until_ready().await.unwrap();
+    }
+    cluster.assert_refuses(0, first.id(), &rival).await;
+}
+
+/// The witnesses read both stores, and the nodes only one.
+#[tokio::test]
+async fn shards_wait_for_a_store_that_only_the_nodes_lack_until_it_is_back() {
+    let (mut cluster, coins) = after_a_power_cut().await;
+    ALL.iter().for_each(|&witness| cluster.local.witness_mut(witness).start().unwrap());
+    cluster.local.wait_until_ready().await.unwrap();
+    let store = cluster.local.archive_dir();
+    fs::rename(&store, store.with_extension("away")).unwrap();
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+    cluster.assert_waits_for(&store, &cluster.spend(&coins[..1])).await;
+    // A write that was under way may have made the folder again.
+    _ = fs::remove_dir_all(&store);
+    fs::rename(store.with_extension("away"), &store).unwrap();
+    cluster.assert_spendable(&coins[1..]).await;
+}
+
+#[tokio::test]
+async fn a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_replaced() {
+    let (mut cluster, coins) = after_a_power_cut().await;
+    let [lost, kept] = cluster.local.archive_dirs();
+    fs::remove_dir_all(&lost).unwrap();
+    let give_up = |cluster: &TestCluster, store: &Path, word| {
+        tollgate(cluster, &format!("give-up-store {}{word}", store.display()))
+    };
+    cluster.power_on();
+    cluster.assert_waits_for(&lost, &cluster.spend(&coins[..1])).await;
+    let both = format!("give-up-store {} {} --no-disk-went-back", lost.display(), kept.display());
+    assert!(refusal_of(tollgate(&cluster, &both)).contains("answers here"));
+    assert!(refusal_of(give_up(&cluster, &lost, "")).contains("nothing was done"));
+    run(&mut give_up(&cluster, &lost, " --no-disk-went-back"));
+    cluster.assert_spendable(&coins[2..14]).await;
+
+    cluster.wait_for_new_rosters().await;
+    cluster.local.cut_power();
+    cluster.power_on();
+    cluster.assert_waits_for(&lost, &cluster.spend(&coins[1..2])).await;
+    copy(&kept, &lost.with_extension("new"));
+    fs::rename(lost.with_extension("new"), &lost).unwrap();
+    run(&mut tollgate(&cluster, "move-archive"));
+    cluster.assert_spent(&coins[2..14]).await;
+    cluster.assert_spendable(&coins[14..]).await;
+}
+
+/// The coin's shard has nothing new in its own stream.
+#[tokio::test]
+async fn a_shard_that_went_back_notices_that_another_shards_payment_spent_its_coin() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+    let [first, rival] = [1, 0].map(|home| cluster.spend_at(&shards[home], coin));
+    cluster.via(0).submit(&first).await.unwrap();
+    for store in cluster.local.archive_dirs() {
+        eventually("the uploads", async || (cluster.payments_in(&store).await? == 2).then_some(())).await;
+    }
+    cluster.local.cut_power();
+    cluster.put_back_old_marks();
+
+    // The first start must not move the shard's watermark past the payment.
+    for swapped in [&ALL[..], &[]] {
+        cluster.local.cut_power();
+        cluster.swap_disks(swapped, swapped);
+        cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, "").await;
+        cluster.assert_refuses(0, first.id(), &rival).await;
+    }
+    cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, &format!("payment {}", first.id())).await;
+    cluster.coin_on(&shards[2], &cluster.alice).await;
+}
