@@ -41,6 +41,11 @@ pub enum Error {
          `tollgate move-archive`"
     )]
     OnlyCopies,
+    #[error(
+        "this node cannot read which stores it has used ({why}), and no other node vouches for this one. Make sure that it is \
+         the true store, delete that file and restart the node"
+    )]
+    StoresForgotten { why: String },
     #[error("only a new store has {name}, so that store may be a fork and is not read")]
     OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]

@@ -3,6 +3,7 @@
 //! The locations let it start during an outage of the archive. The identities show when a path has come to lead to a copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -18,6 +19,8 @@ pub(super) struct KnownStores {
     path: PathBuf,
     /// As the file had them at the start.
     locations: Vec<String>,
+    /// Why the file could not be read, although it was there.
+    damage: Option<String>,
     state: Mutex<KnownState>,
 }
 
@@ -35,11 +38,25 @@ struct KnownState {
 impl KnownStores {
     pub fn load(data_dir: &Path) -> Self {
         let path = data_dir.join(FILE);
-        let saved = std::fs::read_to_string(&path).unwrap_or_default();
-        let fields = saved.lines().map(|line| line.split_once('\t').unwrap_or((line, "")));
+        let (saved, damage) = match read(&path) {
+            Ok(saved) => (saved, None),
+            Err(error) if error.kind() == ErrorKind::NotFound => Default::default(),
+            Err(error) => (String::new(), Some(format!("{}: {error}", path.display()))),
+        };
+        let fields = saved.lines().filter_map(|line| line.split_once('\t'));
         let (locations, identities) =
             fields.map(|(at, identity)| (at.to_owned(), identity.to_owned())).unzip();
-        Self { path, locations, state: Mutex::new(KnownState { identities, saved, ..Default::default() }) }
+        Self {
+            path,
+            locations,
+            damage,
+            state: Mutex::new(KnownState { identities, saved, ..Default::default() }),
+        }
+    }
+
+    /// What is wrong with the file, until the store is known again. Meanwhile the node cannot tell it from a fork.
+    pub fn why_forgotten(&self, store: usize) -> Option<String> {
+        self.damage.clone().filter(|_| self.identity(store).is_none())
     }
 
     pub fn has_location(&self, location: &ArchiveLocation) -> bool {
@@ -85,10 +102,17 @@ impl KnownStores {
             .zip(&*identities)
             .map(|(at, identity)| format!("{}\t{identity}\n", at.stored_name()));
         let text = String::from_iter(lines);
-        if std::mem::replace(saved, text) != *saved
-            && let Err(error) = tollgate_durable::write(&self.path, Readers::Anyone, &*saved)
-        {
-            tracing::warn!(%error, "cannot write {}", self.path.display());
+        if text != *saved {
+            match tollgate_durable::write(&self.path, Readers::Anyone, &text) {
+                Ok(()) => *saved = text,
+                Err(error) => tracing::warn!(%error, "cannot write {}", self.path.display()),
+            }
         }
     }
+}
+
+fn read(path: &Path) -> io::Result<String> {
+    let text = std::fs::read_to_string(path)?;
+    let is_whole = text.ends_with('\n') && text.lines().all(|line| line.matches('\t').count() == 1);
+    if is_whole { Ok(text) } else { Err(ErrorKind::InvalidData.into()) }
 }

@@ -17,6 +17,9 @@
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
 //!
+//! A node whose record of its stores is damaged believes a store only once another node does. A store that takes no probe can
+//! still be [confirmed for reading](confirm_for_reading).
+//!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
@@ -28,7 +31,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
-use tollgate_directory::{Genesis, NodeRecord};
+use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 
 use crate::archiver::Archiver;
 use crate::health::Work;
@@ -101,15 +104,20 @@ async fn check(
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
     let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
+    let forgotten = archiver.archive.known.why_forgotten(number);
     let answers = match archiver.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
-        false => ask_panel(archiver, number, probe, is_new()).await,
+        false => ask_panel(archiver, number, probe, is_new() || forgotten.is_some()).await,
     };
     if answers.is_new_to_some {
         archiver.archive.known.note_reported_new(number);
     }
     let is_replaced = is_new();
     let result = match probed {
+        Ok(left) if let Some(why) = forgotten => match answers.is_believed_by_some {
+            true => adopt(&archiver.archive, number, left, false, &answers).await,
+            false => Err(Error::StoresForgotten { why }),
+        },
         Ok(left) if answers.is_confirmed() => {
             if is_replaced && let Err(error) = find_an_original(&archiver.archive).await {
                 store.distrust();
@@ -118,7 +126,11 @@ async fn check(
             adopt(&archiver.archive, number, left, is_replaced, &answers).await
         }
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
-        Ok(_) if answers.blind.is_empty() && store.check_unchanged().await.is_ok() => Ok(()),
+        Ok(_)
+            if answers.blind.is_empty() && store.is_confirmed() && store.check_unchanged().await.is_ok() =>
+        {
+            Ok(())
+        }
         Ok(left)
             if answers.blind.is_empty()
                 && has_waited
@@ -139,9 +151,31 @@ async fn check(
             Err(error)
         }
         // A store that cannot be written may still be read.
-        Err(error) => Err(error),
+        Err(error) => {
+            if !store.is_confirmed() && forgotten.is_none() && matches!(error, Error::Unwritable { .. }) {
+                _ = timeout(PROBE_WITHIN, confirm_for_reading(archiver, number)).await;
+            }
+            Err(error)
+        }
     };
     (result, answers.has_other_archive())
+}
+
+/// Shows the panel the store's newest probe, for want of an own one. Whoever writes to a store leaves probes there, so the
+/// newest probe of a fork is in no other store. A copy that nobody has written to only lacks files, and says nothing false.
+async fn confirm_for_reading(archiver: &Archiver, number: usize) -> Result<(), Error> {
+    let (known, store) = (&archiver.archive.known, &archiver.archive.stores.stores()[number]);
+    let found = store.borrow_probe().await?;
+    let answers = ask_panel(archiver, number, Some(found.probe), false).await;
+    if answers.is_new_to_some {
+        known.note_reported_new(number);
+    }
+    if answers.is_confirmed() && !known.is_new(number, &found.identity) {
+        store.confirm(found).await;
+    } else if !answers.blind.is_empty() {
+        store.distrust();
+    }
+    Ok(())
 }
 
 /// Confirms a store in which a majority has seen the probe, unless every store is a copy that some node does not use.
@@ -212,6 +246,8 @@ struct Answers {
     seeing: usize,
     /// One of those has yet to compare the store with one that it knew.
     is_new_to_some: bool,
+    /// One of those has confirmed the store, and believes it.
+    is_believed_by_some: bool,
     /// The names of those that have a store that works, and no such probe in it.
     blind: Vec<String>,
     silent: Vec<String>,
@@ -235,9 +271,18 @@ impl Answers {
     }
 }
 
+/// The nodes that have a say. One that has been drained holds nothing, and may be switched off.
+fn members(view: &View) -> Vec<&NodeRecord> {
+    let holds_any = |node| {
+        view.shards.routes().iter().chain([&view.directory]).any(|it| it.membership.on(node).is_some())
+    };
+    let is_drained = |it: &NodeRecord| it.lifecycle == NodeLifecycle::Draining && !holds_any(it.id);
+    view.nodes.iter().filter(|it| !it.lifecycle.is_retired() && !is_drained(it)).collect()
+}
+
 /// With three zones or more, the loss of one must leave a majority of it.
-fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
-    let mut panel = Vec::from_iter(nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+fn panel(members: Vec<&NodeRecord>) -> Vec<&NodeRecord> {
+    let mut panel = members;
     let mut older_in_zone = BTreeMap::new();
     panel
         .sort_by_cached_key(|it| *older_in_zone.entry(&it.profile.zone).and_modify(|n| *n += 1).or_insert(0));
@@ -256,7 +301,7 @@ async fn ask_panel(archiver: &Archiver, number: usize, probe: Option<Probe>, nee
     let view = archiver.view.borrow().clone();
     let mut asked = FuturesUnordered::new();
 
-    for peer in panel(&view.nodes) {
+    for peer in panel(members(&view)) {
         let answer = ask(archiver, peer, number, probe);
         asked.push(async move { (peer.profile.name.clone(), answer.await) });
     }
@@ -266,6 +311,7 @@ async fn ask_panel(archiver: &Archiver, number: usize, probe: Option<Probe>, nee
     {
         let answer = answer.flatten();
         answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
+        answers.is_believed_by_some |= answer == Some(Sight::SeesInConfirmedStore);
         match answer {
             Some(Sight::Sees | Sight::SeesInConfirmedStore | Sight::SeesInNewStore) => answers.seeing += 1,
             Some(Sight::Blind) => answers.blind.push(name),
@@ -281,7 +327,7 @@ async fn ask_panel(archiver: &Archiver, number: usize, probe: Option<Probe>, nee
 /// cut none has. It is then enough that most of all nodes see it, in the store that this node has used before.
 async fn ask_everybody(archiver: &Archiver, number: usize, probe: Probe) -> bool {
     let view = archiver.view.borrow().clone();
-    let mut peers = Vec::from_iter(view.nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+    let mut peers = members(&view);
     // Each node begins at its own place, so that the first few are not asked by all.
     peers.sort_by_key(|it| it.id < archiver.settings.node);
     let (is_known, size, mut seeing) = (archiver.archive.known.identity(number).is_some(), peers.len(), 0);
@@ -352,7 +398,7 @@ impl NodeArchive {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_directory::{NodeLifecycle, NodeProfile};
+    use tollgate_directory::NodeProfile;
     use tollgate_topology::NodeId;
 
     use super::*;
@@ -366,7 +412,7 @@ mod tests {
         };
         let zones_of_panel = |zones: &str| {
             let nodes = Vec::from_iter((1..).zip(zones.chars()).map(node));
-            String::from_iter(panel(&nodes).iter().map(|it| it.profile.zone.as_str()))
+            String::from_iter(panel(nodes.iter().collect()).iter().map(|it| it.profile.zone.as_str()))
         };
         assert_eq!(
             ["abca", "aaabc", "abcabc", "abcd", "abab", "aaa"].map(zones_of_panel),

@@ -328,6 +328,36 @@ async fn a_fork_of_one_store_at_every_node_is_believed_only_once_it_has_no_file_
     eventually("a file from the new store", async || lost.exists().then_some(())).await;
 }
 
+#[tokio::test]
+async fn a_node_that_cannot_read_which_stores_it_knew_believes_only_those_that_another_does() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    let records =
+        Vec::from_iter(cluster.local.nodes().iter().map(|it| it.data_dir().join("archive-checked")));
+    let sound = fs::read(&records[0]).unwrap();
+    let damaged = [&[sound[0] | 0x80], &sound[1..]].concat();
+    cluster.local.node_mut(0).kill();
+    fs::write(&records[0], &damaged).unwrap();
+    cluster.local.start().await.unwrap();
+    eventually("a sound record", async || (fs::read(&records[0]).ok()? == sound).then_some(())).await;
+
+    cluster.local.kill_all();
+    records.iter().for_each(|record| fs::write(record, &damaged).unwrap());
+    turn_into_a_copy(&cluster.local.archive_dir());
+    cluster.local.start().await.unwrap();
+    cluster.coins(6).await;
+    for (node, record) in records.iter().enumerate() {
+        cluster.own_alarm(node, "cannot read which stores it has used").await;
+        assert_eq!(fs::read(record).unwrap(), damaged, "the node believes the copy");
+    }
+
+    cluster.local.kill_all();
+    records.iter().for_each(|record| fs::remove_file(record).unwrap());
+    cluster.local.start().await.unwrap();
+    cluster.coins(6).await;
+    cluster.wait_until_archived().await;
+}
+
 /// To the nodes, a store whose manifest is another file is a copy.
 fn turn_into_a_copy(store: &Path) {
     fs::copy(store.join(names::MANIFEST), store.join("copied")).unwrap();

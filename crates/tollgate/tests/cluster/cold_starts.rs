@@ -2,8 +2,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use tollgate_admin::AlarmKind;
+use tollgate_bench::endpoints_of;
+use tollgate_client::{Client, Error};
+use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
 
 use crate::archive::{copy, spec};
@@ -23,7 +27,7 @@ impl TestCluster {
         let words = format!("until every store has been read: at {},", store.display());
         self.wait_for_alarm(AlarmKind::ArchiveUnusable, &words).await;
         let answer = self.via(0).with_deadline(A_WHILE).submit(payment).await;
-        assert!(!matches!(answer, Ok(()) | Err(tollgate_client::Error::Rejected(_))), "{answer:?}");
+        assert!(!matches!(answer, Ok(()) | Err(Error::Rejected(_))), "{answer:?}");
     }
 }
 
@@ -124,4 +128,55 @@ async fn a_shard_that_went_back_notices_that_another_shards_payment_spent_its_co
     }
     cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, &format!("payment {}", first.id())).await;
     cluster.coin_on(&shards[2], &cluster.alice).await;
+}
+
+#[tokio::test]
+async fn drained_nodes_that_are_switched_off_hold_up_neither_payments_nor_uploads() {
+    let mut cluster = TestCluster::start_with_shards(1, spec(&[])).await;
+    let added = ALL.map(|_| cluster.local.add_node().unwrap());
+    cluster.local.start().await.unwrap();
+    for node in ALL {
+        run(&mut tollgate(&cluster, &format!("node drain {}", cluster.local.node(node).name)));
+    }
+    for node in added {
+        let has_saved_the_moves = async || {
+            let view = DataDir(cluster.local.node(node).data_dir()).load().ok()??.view;
+            let routes = view.shards.routes().iter().chain([&view.directory]);
+            routes.flat_map(|it| it.membership.nodes()).all(|it| it.0 > 3).then_some(())
+        };
+        eventually("a saved view without the drained nodes", has_saved_the_moves).await;
+    }
+    cluster.local.cut_power();
+    for (witness, node) in ALL.into_iter().zip(added) {
+        cluster.local.witness_mut(witness).start().unwrap();
+        cluster.local.node_mut(node).start().unwrap();
+    }
+    cluster.clients = vec![
+        Client::new(endpoints_of(&cluster.local).unwrap().split_off(3)).unwrap().with_deadline(PATIENCE),
+    ];
+    cluster.coins(1).await;
+    let store = cluster.local.archive_dir();
+    eventually("the upload", async || (cluster.payments_in(&store).await? == 1).then_some(())).await;
+}
+
+#[tokio::test]
+async fn full_stores_are_read_for_a_start_and_for_old_statuses() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let old = cluster.short_lived_mints(3).await;
+    cluster.local.cut_power();
+    let [library, full] = ["full_stores.so", "full"].map(|name| cluster.local.dir().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/full_stores.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    fs::write(&full, "").unwrap();
+    for process in cluster.local.processes() {
+        let variables = [("LD_PRELOAD", &library), ("FULL_WHILE", &full)];
+        process.env.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
+    }
+    cluster.power_on();
+    cluster.coins(12).await;
+    cluster.assert_accepted(&old).await;
+    cluster.own_alarm(0, "cannot be written").await;
+
+    fs::remove_file(full).unwrap();
+    cluster.wait_until_archived().await;
 }

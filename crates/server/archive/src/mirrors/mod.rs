@@ -18,11 +18,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use tollgate_archive_rules::{Accepted, Record, StreamCursor};
+use tollgate_archive_rules::{Accepted, Record, StreamCursor, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
 
@@ -64,6 +64,8 @@ pub struct LeftProbe {
     /// Set this if the store may be a fork. It then gets every write, but nothing is read
     /// from it or copied out of it.
     pub is_write_only: bool,
+    /// The node could not write, and has found this probe there. It may then only read.
+    is_borrowed: bool,
     /// A copy of the store that was taken since has the probe too, but with another stamp.
     stamp: String,
 }
@@ -78,8 +80,9 @@ impl Mirror {
         self.archive.get_or_init(|| archive)
     }
 
+    /// By a probe of this node's own, and so for writing too.
     pub fn is_confirmed(&self) -> bool {
-        self.confirmed.lock().is_some()
+        self.confirmed.lock().as_ref().is_some_and(|left| !left.is_borrowed)
     }
 
     /// See [`LeftProbe::is_write_only`].
@@ -89,10 +92,27 @@ impl Mirror {
 
     /// Whether this is still the store that was confirmed, and what is read from it is believed.
     pub async fn is_believed(&self) -> bool {
-        self.check_unchanged().await.is_ok() && !self.is_write_only()
+        self.check_unchanged().await.is_ok() && self.is_confirmed() && !self.is_write_only()
     }
 
-    /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`].
+    /// The newest probe that any node has left in the store, which must be open.
+    pub async fn borrow_probe(&self) -> Result<LeftProbe> {
+        let archive = self.opened().ok_or(Error::Untrusted)?;
+        let listed = archive.store.pages(names::PROBES).try_concat().await?.into_iter();
+        let newest = listed.filter(|it| names::is_probe_of_a_node(&it.name)).max_by_key(|it| it.modified);
+        let name = newest.ok_or(Error::Untrusted)?.name;
+        let stamp = archive.store.quick_stamp(&name).await?.ok_or(Error::Untrusted)?;
+        let probe = archive.read_small(&name).await?.ok_or(Error::Untrusted)?;
+        Ok(LeftProbe {
+            probe,
+            identity: archive.identity().await?,
+            is_write_only: false,
+            is_borrowed: true,
+            stamp,
+        })
+    }
+
+    /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`] or [`Self::borrow_probe`].
     pub async fn confirm(&self, probe: LeftProbe) {
         if let (Err(_), Some(archive)) = (self.check_unchanged().await, self.opened()) {
             archive.clear_caches();
@@ -194,7 +214,7 @@ impl Mirrors {
                 return Err(Error::Unsuitable("it is the same place as another of the stores".into()));
             }
         }
-        Ok(LeftProbe { probe, identity, is_write_only: false, stamp })
+        Ok(LeftProbe { probe, identity, is_write_only: false, is_borrowed: false, stamp })
     }
 
     /// Makes a call in every store, and fails unless it succeeds in all.
@@ -208,7 +228,8 @@ impl Mirrors {
 
     /// Fails unless every store is there, and is the one that was confirmed.
     pub async fn check_all(&self) -> Result<()> {
-        try_join_all(self.stores.iter().map(Mirror::check_unchanged)).await.map(drop)
+        try_join_all(self.stores.iter().map(Mirror::check_unchanged)).await?;
+        if self.are_all_confirmed() { Ok(()) } else { Err(Error::Untrusted) }
     }
 
     /// The first answer that `is_found`. Failing that, an error if any store gave one, since that store may have what
