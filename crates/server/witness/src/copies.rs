@@ -3,7 +3,7 @@
 //! 1. A start is [checked](Standing::Checked) once every store has answered and some store has its copy, or once an operator
 //!    has [waived](tollgate_archive::Waiver) the rest. It takes any higher marks from each copy.
 //! 2. A copy that no store has is written anew only if the disk cannot be hiding anything: no roster on it names an
-//!    earlier start of it, or one names this start.
+//!    earlier start of it, one names this start, or it has [never had a copy](crate::uncopied).
 //! 3. Every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
 //!    behind. So a twin or an old disk does not lower a copy for long.
 //! 4. It retires when any store has the next epoch.
@@ -170,8 +170,11 @@ impl Copier {
     async fn refresh(&self) -> Result<()> {
         let (archived, now) = (self.take().await?, Instant::now());
         let has_copy = archived.is_some();
-        let own = self.queue.visit(move |Desk { witness, .. }| {
-            let may_write = has_copy || witness.standing() != Standing::Unchecked || needs_no_copy(witness);
+        let own = self.queue.visit(move |Desk { witness, uncopied, .. }| {
+            let may_write = has_copy
+                || uncopied.is_noted()
+                || witness.standing() != Standing::Unchecked
+                || needs_no_copy(witness);
             may_write.then(|| Vec::from_iter(witness.records()))
         });
         let own =
@@ -179,7 +182,7 @@ impl Copier {
         if archived.as_ref() != Some(&own) {
             self.write(&own).await?;
         }
-        self.has_copy.store(true, Relaxed);
+        self.note_copy().await?;
         self.figures.copied.lock()[self.number] = now;
         Ok(())
     }
@@ -196,8 +199,16 @@ impl Copier {
             }
         });
         taking.await.context(STOPPED)?;
-        self.has_copy.store(true, Relaxed);
+        self.note_copy().await?;
         Ok(Some(archived))
+    }
+
+    async fn note_copy(&self) -> Result<()> {
+        if !self.has_copy.load(Relaxed) {
+            self.queue.visit(|desk| desk.uncopied.withdraw()).await.context(STOPPED)??;
+            self.has_copy.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     async fn read(&self) -> Result<Option<Vec<Record>>> {
@@ -217,7 +228,7 @@ impl Copier {
     }
 }
 
-fn needs_no_copy(witness: &Witness) -> bool {
+pub(crate) fn needs_no_copy(witness: &Witness) -> bool {
     let mut seats = witness.marks().flat_map(|(_, mark)| &mark.roster.seats);
     is_named(witness) || !seats.any(|seat| seat.disk == witness.identity().disk && seat.incarnation.is_some())
 }

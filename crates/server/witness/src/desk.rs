@@ -14,6 +14,7 @@ use tollgate_witness_rules::{Gathering, MarkReply, Witness};
 
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
+use crate::uncopied::Uncopied;
 use crate::wire::{Reply, Request, WitnessStatus};
 
 type AfterSync = Box<dyn FnOnce() + Send>;
@@ -30,6 +31,7 @@ pub struct DeskQueue(mpsc::UnboundedSender<Job>);
 pub struct Desk {
     pub witness: Witness,
     disk: Disk,
+    pub(crate) uncopied: Uncopied,
     identity: Identity,
     pub(crate) copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
@@ -64,6 +66,7 @@ impl Desk {
     pub fn new(
         witness: Witness,
         disk: Disk,
+        uncopied: Uncopied,
         identity: Identity,
         copies: Arc<CopyFigures>,
     ) -> (Self, DeskQueue) {
@@ -72,6 +75,7 @@ impl Desk {
         let desk = Self {
             witness,
             disk,
+            uncopied,
             identity,
             copies,
             jobs,

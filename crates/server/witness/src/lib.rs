@@ -15,6 +15,7 @@ mod operator;
 mod probes;
 mod server;
 mod synced_file;
+mod uncopied;
 mod wire;
 
 pub use client::{Sent, WitnessAddress, WitnessClient};

@@ -14,7 +14,7 @@ use tollgate_witness_rules::{Witness, WitnessId, WitnessStart};
 use crate::copies::{self, CopyFigures, StoreOpener};
 use crate::desk::{Desk, DeskQueue};
 use crate::wire::{ClusterId, Request};
-use crate::{disk::Disk, probes::Probes};
+use crate::{disk::Disk, probes::Probes, uncopied::Uncopied};
 
 /// A witness does not know its ID. Each node puts that in, from the name that the witness has proved to it.
 const UNKNOWN_ID: WitnessId = WitnessId(0);
@@ -47,8 +47,10 @@ impl WitnessServer {
         let start = WitnessStart { id: UNKNOWN_ID, disk: disk.id, incarnation: Incarnation(rand::random()) };
         tracing::info!(name = certificate.name, disk = disk.id.0, incarnation = %start.incarnation, "starting as a witness of {cluster}");
         let figures = Arc::new(CopyFigures::new(&stores));
-        let (desk, queue) =
-            Desk::new(Witness::start(start, records), disk, identity.clone(), figures.clone());
+        let witness = Witness::start(start, records);
+        let uncopied = Uncopied::open(&data_dir, copies::needs_no_copy(&witness))
+            .with_context(|| format!("cannot use {}", data_dir.display()))?;
+        let (desk, queue) = Desk::new(witness, disk, uncopied, identity.clone(), figures.clone());
 
         let ((end, ended), stop) = (oneshot::channel(), CancellationToken::new());
         let serving = serve(desk, queue.clone(), cluster, identity, listener.into_std()?);

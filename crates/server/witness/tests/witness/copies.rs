@@ -68,6 +68,22 @@ async fn lost_copies_are_written_again_once_a_roster_names_the_new_start() {
 }
 
 #[tokio::test]
+async fn a_witness_that_was_seated_during_an_outage_writes_its_first_copy_after_a_restart() {
+    let site = Site::new(1).await;
+    let away = site.folder.path().join("away");
+    fs::rename(&site.stores[0], &away).unwrap();
+    let (witness, mut node) = (site.start().await, site.node());
+    let naming = naming_mark(&mut node, 1, 1).await;
+    node.ask(naming).await;
+    witness.stop().await;
+
+    fs::rename(away, &site.stores[0]).unwrap();
+    let _witness = site.start().await;
+    node.read_until(Standing::Checked).await;
+    assert_eq!(archived_count(&site, 0).await, Some(1));
+}
+
+#[tokio::test]
 async fn a_later_epoch_in_one_store_retires_a_witness_whatever_its_disk() {
     let (site, mut node, _) = stopped_witness().await;
     let witness = site.start().await;
