@@ -251,6 +251,7 @@ async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::
     );
     for stream in &survey.streams {
         let shard = stream.origin.shard();
+        gaps.extend(stream.is_lost.then(|| format!("stream {shard:08x} has no file")));
         gaps.extend(
             stream
                 .gaps

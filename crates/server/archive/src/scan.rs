@@ -6,8 +6,9 @@ use futures::{Stream, StreamExt, TryStreamExt, stream, stream::FuturesUnordered}
 use tollgate_archive_rules::{
     Accepted, AcceptedId, BrokenRule, Coverage, Epoch, Segment, SegmentHeader, StreamCursor, names,
 };
+use tollgate_topology::FineRange;
 
-use crate::{Archive, Error, IdleMark, Result, archive::compute, store::Listed, table};
+use crate::{Archive, Error, IdleMark, Result, archive::compute, store::Listed, table, verify::sealed_at};
 
 const STREAMS_AT_ONCE: usize = 8;
 const MOST_FAULTS: usize = 100;
@@ -39,6 +40,8 @@ pub struct StreamSurvey {
     pub watermark: u64,
     /// Positions that are absent although something later is there. The first starts at `end`.
     pub gaps: Vec<std::ops::Range<u64>>,
+    /// The store has no file of it, not even a watermark, although its shard has run for long enough to seal IDs.
+    pub is_lost: bool,
 }
 
 impl Survey {
@@ -159,10 +162,12 @@ impl Archive {
         // Look for later records before the walk, so that an upload during the walk is not taken for a gap.
         let mark = self.idle_mark(origin.shard()).await?;
         let listed = self.store.list(&names::stream(origin.epoch, origin.shard())).await?;
+        let first_sealed = sealed_at(FineRange::from(origin.range).first, self.epoch().ids_from());
+        let is_lost = listed.is_empty() && self.coverage_of(&first_sealed).await?.is_some();
         let mut unvisited: BTreeMap<_, _> =
             listed.into_iter().filter_map(|name| Some((names::parse_segment(&name)?.0, name))).collect();
 
-        let mut survey = StreamSurvey { origin, end: origin, watermark, gaps: Vec::new() };
+        let mut survey = StreamSurvey { origin, end: origin, watermark, gaps: Vec::new(), is_lost };
         let (mut cursor, mut new_streams) = (origin, Vec::new());
         loop {
             let (name, unbroken) = (names::segment(&cursor), survey.gaps.is_empty());

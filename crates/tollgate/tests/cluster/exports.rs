@@ -83,6 +83,21 @@ async fn an_audit_passes_under_load_and_an_offline_one_finds_a_gap() {
 }
 
 #[tokio::test]
+async fn an_offline_audit_finds_a_whole_stream_lost_in_one_store_or_in_all() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.short_lived_mints(12).await;
+    cluster.local.stop().await;
+    for store in cluster.local.archive_dirs().iter().rev() {
+        std::fs::remove_dir_all(store.join("epochs/000000/streams/00000000")).unwrap();
+        let (has_passed, report) = audit(&cluster, "--offline").await;
+        assert!(
+            !has_passed && report["problems"].to_string().contains("stream 00000000 has no file"),
+            "{report}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn an_alarm_lasts_until_the_exports_have_caught_up() {
     let cluster = TestCluster::start_as(spec(&[])).await;
     let old = cluster.local.archive_dir().join(Stamp { epoch: 0, time: 1, stage: Stage::Export }.manifest());
