@@ -113,17 +113,6 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert!(6 * excused <= report.seeds, "{excused} runs were excused from making progress");
 }
 
-/// In this seed a sender is reverted during a fetch, and writes another checkpoint at the same index.
-#[test]
-fn a_snapshot_is_not_made_of_two_checkpoints() {
-    let report = run_all(70_053_172..70_053_173, 1, |seed| Scenario::Storm.run(seed));
-    assert_eq!(report.failures, []);
-    assert!(
-        report.reached.contains_key("snapshot: a piece was of another checkpoint"),
-        "the seed has drifted"
-    );
-}
-
 #[test]
 fn twins_get_right_answers() {
     assert_eq!(run_all(0..15, 1, |seed| Scenario::Twins.run(seed)).failures, []);

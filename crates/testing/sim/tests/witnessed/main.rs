@@ -21,3 +21,4 @@ mod staging;
 mod stalls;
 mod starts;
 mod tape;
+mod two_checkpoints;

@@ -33,6 +33,7 @@ pub enum Input {
     Wake(Duration),
     Write(GroupId, String),
     Read(GroupId, usize),
+    WordsPerPiece(usize),
     Order(GroupChange),
     Hearsay(Membership),
     Abandon(Abandonment),
@@ -99,6 +100,9 @@ impl Process {
             Input::Reply(reply) => self.host.take_mark_reply(self.now, reply),
             Input::Write(group, word) => self.host.machine_mut(group).unwrap().proposal = Some(word),
             Input::Read(group, least) => self.host.machine_mut(group).unwrap().open_read = Some(least),
+            Input::WordsPerPiece(count) => {
+                self.host.machine_mut(SHARD).unwrap().words_per_piece = Some(count)
+            }
             Input::Order(order) => self.host.order(self.now, order),
             Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
             Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),

@@ -19,7 +19,9 @@ pub struct Tape {
     /// Set when the words are loaded from a checkpoint or a snapshot.
     pub was_loaded: bool,
     pub is_stalled: bool,
-    capture: Option<Vec<u8>>,
+    /// Unless this is set, a checkpoint is one piece.
+    pub words_per_piece: Option<usize>,
+    capture: Option<Vec<String>>,
 }
 
 impl StateMachine for Tape {
@@ -66,11 +68,13 @@ impl StateMachine for Tape {
     }
 
     fn begin_capture(&mut self) {
-        self.capture = Some(borsh::to_vec(&self.words).unwrap());
+        self.capture = Some(self.words.clone());
     }
 
     fn capture_piece(&mut self, _: usize) -> Option<Vec<u8>> {
-        self.capture.take()
+        let mut piece = self.capture.take()?;
+        self.capture = self.words_per_piece.filter(|&it| it < piece.len()).map(|it| piece.split_off(it));
+        Some(borsh::to_vec(&piece).unwrap())
     }
 
     fn abandon_capture(&mut self) {
@@ -78,7 +82,10 @@ impl StateMachine for Tape {
     }
 
     fn restore_piece(&mut self, piece: &[u8]) {
-        (self.words, self.was_loaded) = (borsh::from_slice(piece).unwrap(), true);
+        if !std::mem::replace(&mut self.was_loaded, true) {
+            self.words.clear();
+        }
+        self.words.extend(borsh::from_slice::<Vec<String>>(piece).unwrap());
     }
 
     fn size_bytes(&self) -> u64 {
