@@ -134,7 +134,7 @@
 - [One starved survivor, and a backlog that doubled everybody's packets](starved-survivors.md)
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
-- [After its witnesses restart, a shard compares itself with its stream](stream-as-second-line.md)
+- [After its witnesses restart, a shard compares itself with the streams](stream-as-second-line.md)
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [The syncs between a leader's death and a claim's end](syncs-after-a-death.md)

@@ -8,6 +8,7 @@
 - [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](answers-wait-for-the-archive.md)
 - [A replay stops at a split that was applied, and that the lost history never had](applied-split-stops-the-replay.md)
 - [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
+- [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
@@ -37,6 +38,7 @@
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
 - [`node drain` gave up when one endpoint died, and could watch another node](drain-watch.md)
+- [Drained nodes that were switched off kept a restarted cluster from accepting payments](drained-nodes-on-the-panel.md)
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
@@ -68,6 +70,7 @@
 - [A losing fork's payments counted in shards that the true history had split off](forked-rows-in-a-split-shard.md)
 - [Empty disks founded the same ledger again from a read-only folder](founder-starts-twice.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
+- [Stores that were full or read-only were not read after a restart](full-stores-were-not-read.md)
 - [The holders of a move that had been given up came back and served](given-up-history-serves.md)
 - [A payment that was given up can come back if the archive has no trace of that restore](given-up-payment-leaves-no-trace.md)
 - [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
@@ -226,6 +229,7 @@
 - [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
+- [A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice](silent-store-taken-for-empty.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
@@ -238,6 +242,7 @@
 - [A snapshot could replace a released entry unnoticed, in an outage](snapshot-replaces-a-released-entry.md)
 - [A snapshot began again and again if a disk took over 5 s for one piece](snapshot-restarts-on-a-slow-disk.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
+- [A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream](spent-for-another-shard.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
@@ -275,6 +280,7 @@
 - [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
 - [A file that a store could list but not read was never repaired](unreadable-file.md)
+- [A node that could not read which stores it had used believed a fork](unreadable-record-of-stores.md)
 - [After a false vouch, a replica stops for entries of which no client was told](unreleased-fork-needs-an-operator.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
@@ -293,5 +299,6 @@
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
+- [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)
