@@ -100,6 +100,22 @@ def test_an_invoice_is_paid_from_the_moment_of_its_ack(cluster: Cluster, index: 
     assert paid and paid.id == payment.id
 
 
+@pytest.mark.parametrize("reference", ["", "order"])
+def test_only_a_payment_that_the_ledger_has_is_refunded(
+    cluster: Cluster, index: Index, reference: str
+) -> None:
+    shop = SecretKey.generate()
+    (coin,) = cluster.mint(payer := SecretKey.generate(), 30)
+    sale, lost = (Payment.transfer([coin], [Output(shop.public, 30)], reference.encode()) for _ in range(2))
+    submit(cluster, sale, payer)
+    (paid,) = index.history(shop.address)
+    with pytest.raises(ValueError, match="does not have that payment"):
+        index.refund(replace(paid, id=lost.id, coins=lost.coins))
+    # A payment that was lost and then accepted again has another timestamp.
+    for shift_us in (-1, 0, 1):
+        assert index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us)).outputs[0].amount == 30
+
+
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     cluster.mint(shop, 1000)

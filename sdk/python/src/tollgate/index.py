@@ -147,6 +147,8 @@ class Index:
             if int(page["start_us"]) > paid.timestamp_us:
                 raise RequestError("the index began after that payment, so it may lack its refunds")
             left -= sum(int(earlier["sent"]) for earlier in page["payments"])
+        if not self._has(paid):
+            raise ValueError("the ledger does not have that payment; a restore may have lost it")
         amount = left if amount is None else amount
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
@@ -177,6 +179,13 @@ class Index:
             return send(f"{path}{rest}?revision={revision}", body, method)
 
         return self._transport.persist(attempt, Unavailable)
+
+    def _has(self, paid: Entry) -> bool:
+        """It looks at the entry's time first. A payment that was lost and accepted again has another."""
+        address, time_us, reference = paid.address, paid.timestamp_us, paid.reference or None
+        later = self.history(address, since=time_us, reference=reference)
+        earlier = self.history(address, before=time_us, reference=reference, newest_first=True)
+        return any((it.id, it.received) == (paid.id, paid.received) for part in (later, earlier) for it in part)
 
     def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
         query = query | {"limit": _PAGE}
