@@ -76,7 +76,7 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, err error
 	}
 	var reply struct {
 		Outcomes []struct {
-			ID     PaymentID
+			ID     *PaymentID
 			Status string
 			Error  *struct {
 				APIError
@@ -91,10 +91,11 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, err error
 		return batch, errMisfit
 	}
 	for i, outcome := range reply.Outcomes {
-		fits, refusal := outcome.ID == batch[i].id, outcome.Error
+		fits, refusal := outcome.ID != nil && *outcome.ID == batch[i].id, outcome.Error
 		switch {
 		case fits && outcome.Status == "accepted":
-		case fits && outcome.Status == "rejected" && refusal != nil:
+		// A payment that the node cannot decode has no ID.
+		case (fits || outcome.ID == nil) && outcome.Status == "rejected" && refusal != nil:
 			rejection := &RejectionError{refusal.Code, refusal.Message, -1}
 			if refusal.Input != nil {
 				rejection.Input = *refusal.Input

@@ -78,3 +78,10 @@ func TestAStatusMustBeOfThePaymentThatWasAskedFor(t *testing.T) {
 	client, _ := scripted(t, "200"+outcome(testMint(), "accepted"), fmt.Sprintf(`200 {"id": "%s", "status": "maybe_lost", "for_good": true}`, id))
 	same(t, must(client.Status(t.Context(), id)), LostForGood)
 }
+
+func TestOnlyARejectionMayLackTheID(t *testing.T) {
+	client, _ := scripted(t, `200 {"outcomes": [{"status": "accepted"}]}`,
+		`200 {"outcomes": [{"status": "rejected", "error": {"code": "policy_unmet", "retry": false}}]}`,
+		`401 {"code": "asked_again", "retry": false}`)
+	same(t, client.Submit(t.Context(), testMint()), reject("policy_unmet", ""))
+}

@@ -63,7 +63,8 @@ async function submitOnce(send: Send, batch: Batch, outcomes: Outcome[]) {
   sent.forEach(([position, payment], nth) => {
     const { id, status, error } = reply.outcomes?.[nth] ?? {};
     if (status === "retry") retry = error;
-    if (id !== payment.id) return;
+    // A payment that the node cannot decode has no ID.
+    if (id === undefined ? status !== "rejected" : id !== payment.id) return;
     if (status === "accepted") outcomes[position] = { status };
     if (status === "rejected" && error)
       outcomes[position] = { status, error: new RejectedError(error.code, error.message, error.input) };

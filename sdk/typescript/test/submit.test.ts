@@ -92,3 +92,13 @@ test("calls that are aborted give their places back", async (t) => {
   await assert.rejects(aborted);
   assert.deepEqual(new Set(await Promise.all(many())), new Set(["accepted"]));
 });
+
+test("only a rejection may lack the ID", async (t) => {
+  const { client } = await scripted(
+    t,
+    [200, { outcomes: [{ status: "accepted" }] }],
+    [200, { outcomes: [{ status: "rejected", error: { code: "policy_unmet", retry: false } }] }],
+    [401, { code: "asked_again", retry: false }],
+  );
+  await assert.rejects(client.submit(mint()), { code: "policy_unmet" });
+});
