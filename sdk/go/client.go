@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -33,8 +32,7 @@ const (
 type Client struct {
 	// Look-ups never wait behind payments.
 	payments, lookUps *transport
-	// How far a node's clock was behind this machine's.
-	nodeLag atomic.Int64
+	clock             expiryClock
 }
 
 // Record is a payment as the ledger has it.
@@ -73,13 +71,18 @@ func (c *Client) Ledger(ctx context.Context) (Ledger, error) {
 	if reply.Time == 0 {
 		return Ledger{}, errMisfit
 	}
-	c.nodeLag.Store(max(0, time.Now().Unix()-reply.Time))
+	c.clock.heardNode(reply.Time)
 	return reply.Ledger, nil
 }
 
 // Expiry adds a lifetime to this machine's clock or the node's, whichever is earlier. Five minutes suit most payments.
+// Once a payment has been rejected as expired, a clock that this shows to be slow is ignored.
 func (c *Client) Expiry(lifetime time.Duration) time.Time {
-	return time.Unix(time.Now().Unix()-c.nodeLag.Load(), 0).Add(lifetime)
+	nowS, asksNode := c.clock.now()
+	if asksNode {
+		go c.Ledger(context.Background())
+	}
+	return time.Unix(nowS, 0).Add(lifetime)
 }
 
 // Status says what has become of a payment.

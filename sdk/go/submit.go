@@ -3,6 +3,7 @@ package tollgate
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -57,6 +58,11 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 		})
 	}
 	batches.Wait()
+	for i, err := range results {
+		if rejection, ok := errors.AsType[*RejectionError](err); ok && rejection.Code == "expired" {
+			c.clock.heardExpired(payments[i].draft.Expiry.Unix())
+		}
+	}
 	return results
 }
 

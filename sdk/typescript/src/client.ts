@@ -1,3 +1,4 @@
+import { ExpiryClock } from "./clock.js";
 import type { Coin } from "./encoding.js";
 import { toOwner } from "./owners.js";
 import { type Ledger, SignedPayment } from "./payment.js";
@@ -20,7 +21,7 @@ export class Client {
   readonly #payments: Transport;
   /** Look-ups never wait behind payments. */
   readonly #lookUps: Transport;
-  #nodeLagS = 0;
+  readonly #clock = new ExpiryClock(() => void this.ledger().catch(() => undefined));
 
   constructor(settings: Settings = {}) {
     const resolved = resolve(settings, NODES);
@@ -35,14 +36,17 @@ export class Client {
         Ledger & { current_issuer: string; time: number }
       >;
       if (!id || !issuer || !time) throw misfit();
-      this.#nodeLagS = Math.max(0, Math.floor(Date.now() / 1000) - time);
+      this.#clock.heardNode(time);
       return { id, issuer, currentIssuer: current_issuer };
     });
   }
 
-  /** Adds a lifetime to this machine's clock or the node's, whichever is earlier. */
+  /**
+   * Adds a lifetime to this machine's clock or the node's, whichever is earlier.
+   * Once a payment has been rejected as expired, a clock that this shows to be slow is ignored.
+   */
   expiry(lifetimeS = 300): number {
-    return Math.floor(Date.now() / 1000 + lifetimeS) - this.#nodeLagS;
+    return Math.floor(this.#clock.nowS() + lifetimeS);
   }
 
   /** Resolves once the payment is accepted. It throws `RejectedError` if it never will be, and otherwise `InDoubtError`. */
@@ -52,10 +56,15 @@ export class Client {
   }
 
   /** Sends the payments in batches, and gives their outcomes in their order. Put parents before their children. */
-  submitAll(payments: readonly SignedPayment[], options: CallOptions = {}): Promise<Outcome[]> {
+  async submitAll(payments: readonly SignedPayment[], options: CallOptions = {}): Promise<Outcome[]> {
     if (!payments.every((it) => it instanceof SignedPayment))
-      return Promise.reject(new TypeError("sign every payment first"));
-    return submitAll(this.#payments, payments, options);
+      throw new TypeError("sign every payment first");
+    const expiries = payments.map(({ payment }) => payment.fields.expiry);
+    const outcomes = await submitAll(this.#payments, payments, options);
+    outcomes.forEach((outcome, position) => {
+      if (outcome.status === "rejected" && outcome.error.code === "expired") this.#clock.heardExpired(expiries[position]!);
+    });
+    return outcomes;
   }
 
   async status(id: string, options: CallOptions = {}): Promise<PaymentStatus> {

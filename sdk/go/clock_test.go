@@ -1,0 +1,44 @@
+package tollgate
+
+import (
+	"testing"
+	"time"
+)
+
+const yearS = 365 * 86_400
+
+func nodeAhead(clockS, ledgerS int64) *fakeNode {
+	node := &fakeNode{}
+	node.clockAhead.Store(clockS)
+	node.ledgerAhead.Store(ledgerS)
+	return node
+}
+
+func countsFrom(client *Client, aheadS int64) bool {
+	return (time.Until(client.Expiry(0)) - time.Duration(aheadS)*time.Second).Abs() < time.Minute
+}
+
+func TestAWrongClockCostsAtMostOnePayment(t *testing.T) {
+	// The node is slow or fast, and then this machine is.
+	for _, it := range [][2]int64{{-yearS, 0}, {yearS, 0}, {yearS, yearS}, {-yearS, -yearS}} {
+		client := clientOf(t, nodeAhead(it[0], it[1]))
+		must(client.Ledger(t.Context()))
+		err := client.Submit(t.Context(), mintUntil(client.Expiry(5*time.Minute)))
+		same(t, err != nil, min(0, it[0]) < it[1])
+		same(t, countsFrom(client, it[1]), true)
+	}
+}
+
+func TestAFastClusterIsFollowedOnlyUntilItIsSetRight(t *testing.T) {
+	node := nodeAhead(yearS, yearS)
+	client := clientOf(t, node)
+	must(client.Ledger(t.Context()))
+	same(t, client.Submit(t.Context(), mintUntil(client.Expiry(30*time.Second))), reject("expired", ""))
+	node.clockAhead.Store(0)
+	same(t, countsFrom(client, yearS), true)
+	for began := time.Now(); !countsFrom(client, 0); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the client stays ahead")
+		}
+	}
+}

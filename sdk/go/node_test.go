@@ -1,0 +1,58 @@
+package tollgate
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// fakeNode accepts every payment that has not expired.
+type fakeNode struct {
+	// How many seconds its clock and the ledger's time are ahead of this machine's clock.
+	clockAhead, ledgerAhead atomic.Int64
+	// If this is set, a longer request never gets an answer.
+	mostBytes int
+}
+
+func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	type object = map[string]any
+	if r.Method == http.MethodGet {
+		json.NewEncoder(w).Encode(object{"time": time.Now().Unix() + n.clockAhead.Load()})
+		return
+	}
+	body, _ := io.ReadAll(r.Body)
+	if n.mostBytes > 0 && len(body) > n.mostBytes {
+		<-r.Context().Done()
+		return
+	}
+	var batch struct{ Payments []struct{ Encoded hexBytes } }
+	json.Unmarshal(body, &batch)
+	var outcomes []object
+	for _, it := range batch.Payments {
+		payment := must(Decode(it.Encoded))
+		outcome := object{"id": payment.id.String(), "status": "accepted"}
+		if payment.draft.Expiry.Unix() < time.Now().Unix()+n.ledgerAhead.Load() {
+			outcome["status"], outcome["error"] = "rejected", object{"code": "expired"}
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	json.NewEncoder(w).Encode(object{"outcomes": outcomes})
+}
+
+func clientOf(t *testing.T, nodes ...*fakeNode) *Client {
+	var config Config
+	for _, node := range nodes {
+		server := httptest.NewServer(node)
+		t.Cleanup(server.Close)
+		config.Endpoints = append(config.Endpoints, server.URL)
+	}
+	return must(NewClient(config))
+}
+
+func mintUntil(expiry time.Time) *SignedPayment {
+	return must(Mint([]Output{{testKey(1).Owner(), 1}}, expiry).Sign(testLedger, testKey(0)))
+}

@@ -1,0 +1,46 @@
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+
+import { Client, Payment, SecretKey, SignedPayment } from "tollgate-ledger";
+
+const issuer = SecretKey.generate();
+const ledger = { id: "00".repeat(16), issuer: issuer.owner };
+export const nowS = () => Math.floor(Date.now() / 1000);
+export const mintUntil = (expiry: number) =>
+  Payment.mint([{ owner: issuer.owner, amount: 1n }], { expiry }).sign(ledger, issuer);
+
+/** It accepts every payment that has not expired. Its times count from this machine's clock. */
+interface FakeNode {
+  clockAheadS?: number;
+  ledgerAheadS?: number;
+  /** A longer request never gets an answer. */
+  mostBytes?: number;
+}
+
+function reply({ clockAheadS = 0, ledgerAheadS = 0 }: FakeNode, body: string) {
+  if (!body) return { ...ledger, time: nowS() + clockAheadS };
+  const outcomes = (JSON.parse(body) as { payments: { encoded: string }[] }).payments.map(({ encoded }) => {
+    const { id } = SignedPayment.decode(encoded);
+    const isExpired = parseInt(id.slice(56), 16) < nowS() + ledgerAheadS;
+    return isExpired ? { id, status: "rejected", error: { code: "expired" } } : { id, status: "accepted" };
+  });
+  return { outcomes };
+}
+
+export async function clientOf(t: TestContext, ...nodes: FakeNode[]) {
+  const endpoints = nodes.map(async (node) => {
+    const server = createServer((request, response) => {
+      text(request).then(
+        (body) => body.length > (node.mostBytes ?? Infinity) || response.end(JSON.stringify(reply(node, body))),
+        () => response.destroy(),
+      );
+    }).listen(0, "127.0.0.1");
+    t.after(() => server.close().closeAllConnections());
+    await once(server, "listening");
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  });
+  return new Client({ endpoints: await Promise.all(endpoints), token: "" });
+}
