@@ -1,12 +1,15 @@
 package tollgate
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	// Hexadecimal doubles this, and a body may have 4 MiB.
 	maxBatchBytes = 1 << 20
 	batchesAtOnce = 8
+	// Smaller pieces would cost too many round trips after an outage.
+	minPieceBytes = 8 << 10
 )
 
 // Submit returns nil once the payment is accepted, and a [*RejectionError] if it never will be.
@@ -30,6 +35,8 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 	defer giveUp(nil)
 	results, places := make([]error, len(payments)), make(chan struct{}, batchesAtOnce)
 	var batches sync.WaitGroup
+	var pieceBytes atomic.Int64
+	pieceBytes.Store(maxBatchBytes)
 	for end := 0; end < len(payments); {
 		first, size := end, 0
 		for ; end < min(len(payments), first+maxBatchPayments) && size < maxBatchBytes; end++ {
@@ -45,7 +52,7 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 			count, err := len(open), context.Cause(outage)
 			if err == nil {
 				err = c.payments.persist(ctx, func(send sender) (err error) {
-					open, err = submitOnce(send, open)
+					open, err = submitInPieces(send, open, &pieceBytes)
 					return err
 				})
 			}
@@ -71,8 +78,31 @@ type openPayment struct {
 	result *error
 }
 
+// submitInPieces sends a batch in requests of about pieceBytes, one after another. A narrow link looks like a silent
+// node, so the pieces shrink when a request runs out of time. They grow again with prompt answers.
+func submitInPieces(send sender, batch []openPayment, pieceBytes *atomic.Int64) (open []openPayment, err error) {
+	for len(batch) > 0 {
+		count, size, began := 0, int64(0), time.Now()
+		for ; count < len(batch) && size < pieceBytes.Load(); count++ {
+			size += int64(len(batch[count].encoded))
+		}
+		left, isAnswered, failure := submitOnce(send, batch[:count])
+		open, batch, err = append(open, left...), batch[count:], cmp.Or(failure, err)
+		if errors.Is(failure, context.DeadlineExceeded) {
+			pieceBytes.Store(max(minPieceBytes, size/4))
+		}
+		if !isAnswered {
+			return append(open, batch...), err
+		}
+		if time.Since(began) < answerWithin/4 && 2*size > pieceBytes.Load() {
+			pieceBytes.Store(2 * size)
+		}
+	}
+	return open, err
+}
+
 // submitOnce returns the payments that are still open, and an error if there are any.
-func submitOnce(send sender, batch []openPayment) (open []openPayment, err error) {
+func submitOnce(send sender, batch []openPayment) (open []openPayment, isAnswered bool, err error) {
 	type submission struct {
 		Encoded string `json:"encoded"`
 	}
@@ -91,10 +121,10 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, err error
 		}
 	}
 	if err := send(http.MethodPost, "/v1/batches", map[string]any{"payments": submissions}, &reply); err != nil {
-		return batch, err
+		return batch, false, err
 	}
 	if len(reply.Outcomes) != len(batch) {
-		return batch, errMisfit
+		return batch, false, errMisfit
 	}
 	for i, outcome := range reply.Outcomes {
 		fits, refusal := outcome.ID != nil && *outcome.ID == batch[i].id, outcome.Error
@@ -113,5 +143,5 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, err error
 			open, err = append(open, batch[i]), errMisfit
 		}
 	}
-	return open, err
+	return open, true, err
 }

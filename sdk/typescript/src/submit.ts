@@ -1,12 +1,14 @@
 import { InDoubtError, RejectedError } from "./errors.js";
 import type { SignedPayment } from "./payment.js";
 import type { CallOptions } from "./settings.js";
-import { apiError, type ErrorJson, misfit, type Send, type Transport } from "./transport.js";
+import { ANSWER_WITHIN_MS, apiError, type ErrorJson, LateError, misfit, type Send, type Transport } from "./transport.js";
 
 const MAX_BATCH_PAYMENTS = 256;
 /** A body may have 4 MiB. */
 const MAX_BATCH_DIGITS = 2 << 20;
 const BATCHES_AT_ONCE = 8;
+/** Smaller pieces would cost too many round trips after an outage. */
+const MIN_PIECE_DIGITS = 16 << 10;
 
 export type Outcome =
   { status: "accepted" } | { status: "rejected"; error: RejectedError } | { status: "in_doubt"; error: InDoubtError };
@@ -19,7 +21,8 @@ export async function submitAll(
   payments: readonly SignedPayment[],
   options: CallOptions,
 ): Promise<Outcome[]> {
-  const [outcomes, queue] = [new Array<Outcome>(payments.length), batches(payments)];
+  const [outcomes, queue] = [new Array<Outcome>(payments.length), batches([...payments].entries(), { digits: MAX_BATCH_DIGITS })];
+  const pieceLimit = { digits: MAX_BATCH_DIGITS };
   // Once a whole batch has gone unanswered, no further one is begun.
   let outage: InDoubtError | undefined;
   const work = async () => {
@@ -27,7 +30,7 @@ export async function submitAll(
       const { size } = batch;
       try {
         if (outage) throw outage;
-        await transport.persist(options, (send) => submitOnce(send, batch, outcomes));
+        await transport.persist(options, (send) => submitInPieces(send, batch, outcomes, pieceLimit));
       } catch (cause) {
         const error = outage ?? new InDoubtError(`the payment is in doubt: ${String(cause)}`, { cause });
         if (batch.size === size) outage = error;
@@ -39,12 +42,13 @@ export async function submitAll(
   return outcomes;
 }
 
-function* batches(payments: readonly SignedPayment[]): Generator<Batch> {
+/** The limit may change between one batch and the next. */
+function* batches(payments: Iterable<[number, SignedPayment]>, limit: { digits: number }): Generator<Batch> {
   let [batch, digits] = [new Map<number, SignedPayment>(), 0];
-  for (const [position, payment] of [...payments].entries()) {
+  for (const [position, payment] of payments) {
     batch.set(position, payment);
     digits += payment.encoded.length;
-    if (batch.size === MAX_BATCH_PAYMENTS || digits >= MAX_BATCH_DIGITS) {
+    if (batch.size === MAX_BATCH_PAYMENTS || digits >= limit.digits) {
       yield batch;
       [batch, digits] = [new Map<number, SignedPayment>(), 0];
     }
@@ -52,9 +56,30 @@ function* batches(payments: readonly SignedPayment[]): Generator<Batch> {
   if (batch.size > 0) yield batch;
 }
 
-/** Moves the payments that get a final answer from `batch` to `outcomes`, and throws if any is left. */
-async function submitOnce(send: Send, batch: Batch, outcomes: Outcome[]) {
-  const sent = [...batch];
+/**
+ * Moves the payments that get a final answer from `batch` to `outcomes`, and throws if any is left.
+ * A narrow link looks like a silent node, so requests shrink when one runs out of time. They grow with prompt answers.
+ */
+async function submitInPieces(send: Send, batch: Batch, outcomes: Outcome[], limit: { digits: number }): Promise<void> {
+  let retry: ErrorJson | undefined;
+  for (const piece of batches([...batch], limit)) {
+    const digits = [...piece.values()].reduce((sum, { encoded }) => sum + encoded.length, 0);
+    const beganMs = performance.now();
+    try {
+      retry = (await submitOnce(send, piece, outcomes)) ?? retry;
+    } catch (error) {
+      if (error instanceof LateError) limit.digits = Math.max(MIN_PIECE_DIGITS, digits / 4);
+      throw error;
+    }
+    if (performance.now() - beganMs < ANSWER_WITHIN_MS / 4) limit.digits = Math.max(limit.digits, 2 * digits);
+    for (const position of piece.keys()) if (outcomes[position]) batch.delete(position);
+  }
+  if (batch.size > 0) throw retry ? apiError(retry) : misfit();
+}
+
+/** Writes the final answers to `outcomes`, and gives the node's reason if it asks for a retry. */
+async function submitOnce(send: Send, piece: Batch, outcomes: Outcome[]): Promise<ErrorJson | undefined> {
+  const sent = [...piece];
   const reply = (await send("/v1/batches", { payments: sent.map(([, { encoded }]) => ({ encoded })) })) as {
     outcomes?: { id?: string; status?: string; error?: ErrorJson }[];
   };
@@ -68,7 +93,6 @@ async function submitOnce(send: Send, batch: Batch, outcomes: Outcome[]) {
     if (status === "accepted") outcomes[position] = { status };
     if (status === "rejected" && error)
       outcomes[position] = { status, error: new RejectedError(error.code, error.message, error.input) };
-    if (outcomes[position]) batch.delete(position);
   });
-  if (batch.size > 0) throw retry ? apiError(retry) : misfit();
+  return retry;
 }

@@ -34,6 +34,9 @@ export function apiError({ code, message, retry, retry_after_ms = 0, retry_elsew
 /** Such a reply may come from a proxy, so the request is repeated. */
 export const misfit = () => new Error("the reply does not fit the request");
 
+/** One request has run out of time. */
+export class LateError extends Error {}
+
 /** It keeps to one endpoint, and moves to the next when that fails. */
 export class Transport {
   readonly #settings: ReturnType<typeof resolve>;
@@ -112,7 +115,7 @@ export class Transport {
       agent,
       signal,
     });
-    const late = setTimeout(() => request.destroy(new Error(`${url.host} does not answer in time`)), this.#tryForMs);
+    const late = setTimeout(() => request.destroy(new LateError(`${url.host} does not answer in time`)), this.#tryForMs);
     try {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject).end(JSON.stringify(body));
