@@ -10,7 +10,7 @@ func TestABatchThatTheLinkCannotCarryInTimeGoesInPieces(t *testing.T) {
 	for i := range payments {
 		payments[i] = mintUntil(time.Now().Add(time.Hour))
 	}
-	for _, err := range clientOf(t, &fakeNode{mostBytes: 30_000}).SubmitAll(t.Context(), payments) {
+	for _, err := range clientOf(t, &fakeNode{perByte: 70 * time.Microsecond}).SubmitAll(t.Context(), payments) {
 		if err != nil {
 			t.Fatal(err)
 		}

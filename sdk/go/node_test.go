@@ -14,8 +14,8 @@ import (
 type fakeNode struct {
 	// How many seconds its clock and the ledger's time are ahead of this machine's clock.
 	clockAhead, ledgerAhead atomic.Int64
-	// If this is set, a longer request never gets an answer.
-	mostBytes int
+	// How long each byte of a request takes to arrive.
+	perByte time.Duration
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -25,10 +25,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, _ := io.ReadAll(r.Body)
-	if n.mostBytes > 0 && len(body) > n.mostBytes {
-		<-r.Context().Done()
-		return
-	}
+	time.Sleep(time.Duration(len(body)) * n.perByte)
 	var batch struct{ Payments []struct{ Encoded hexBytes } }
 	json.Unmarshal(body, &batch)
 	var outcomes []object

@@ -57,12 +57,12 @@ export class Client {
 
   /** Sends the payments in batches, and gives their outcomes in their order. Put parents before their children. */
   async submitAll(payments: readonly SignedPayment[], options: CallOptions = {}): Promise<Outcome[]> {
-    if (!payments.every((it) => it instanceof SignedPayment))
-      throw new TypeError("sign every payment first");
+    if (!payments.every((it) => it instanceof SignedPayment)) throw new TypeError("sign every payment first");
     const expiries = payments.map(({ payment }) => payment.fields.expiry);
     const outcomes = await submitAll(this.#payments, payments, options);
     outcomes.forEach((outcome, position) => {
-      if (outcome.status === "rejected" && outcome.error.code === "expired") this.#clock.heardExpired(expiries[position]!);
+      if (outcome.status === "rejected" && outcome.error.code === "expired")
+        this.#clock.heardExpired(expiries[position]!);
     });
     return outcomes;
   }

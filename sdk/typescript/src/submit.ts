@@ -1,7 +1,15 @@
 import { InDoubtError, RejectedError } from "./errors.js";
 import type { SignedPayment } from "./payment.js";
 import type { CallOptions } from "./settings.js";
-import { ANSWER_WITHIN_MS, apiError, type ErrorJson, LateError, misfit, type Send, type Transport } from "./transport.js";
+import {
+  ANSWER_WITHIN_MS,
+  apiError,
+  type ErrorJson,
+  LateError,
+  misfit,
+  type Send,
+  type Transport,
+} from "./transport.js";
 
 const MAX_BATCH_PAYMENTS = 256;
 /** A body may have 4 MiB. */
@@ -21,7 +29,10 @@ export async function submitAll(
   payments: readonly SignedPayment[],
   options: CallOptions,
 ): Promise<Outcome[]> {
-  const [outcomes, queue] = [new Array<Outcome>(payments.length), batches([...payments].entries(), { digits: MAX_BATCH_DIGITS })];
+  const [outcomes, queue] = [
+    new Array<Outcome>(payments.length),
+    batches([...payments].entries(), { digits: MAX_BATCH_DIGITS }),
+  ];
   const pieceLimit = { digits: MAX_BATCH_DIGITS };
   // Once a whole batch has gone unanswered, no further one is begun.
   let outage: InDoubtError | undefined;

@@ -115,7 +115,10 @@ export class Transport {
       agent,
       signal,
     });
-    const late = setTimeout(() => request.destroy(new LateError(`${url.host} does not answer in time`)), this.#tryForMs);
+    const late = setTimeout(
+      () => request.destroy(new LateError(`${url.host} does not answer in time`)),
+      this.#tryForMs,
+    );
     try {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject).end(JSON.stringify(body));

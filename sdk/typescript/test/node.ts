@@ -16,8 +16,8 @@ export const mintUntil = (expiry: number) =>
 interface FakeNode {
   clockAheadS?: number;
   ledgerAheadS?: number;
-  /** A longer request never gets an answer. */
-  mostBytes?: number;
+  /** How long each byte of a request takes to arrive. */
+  perByteMs?: number;
 }
 
 function reply({ clockAheadS = 0, ledgerAheadS = 0 }: FakeNode, body: string) {
@@ -34,7 +34,8 @@ export async function clientOf(t: TestContext, ...nodes: FakeNode[]) {
   const endpoints = nodes.map(async (node) => {
     const server = createServer((request, response) => {
       text(request).then(
-        (body) => body.length > (node.mostBytes ?? Infinity) || response.end(JSON.stringify(reply(node, body))),
+        (body) =>
+          setTimeout(() => response.end(JSON.stringify(reply(node, body))), body.length * (node.perByteMs ?? 0)),
         () => response.destroy(),
       );
     }).listen(0, "127.0.0.1");

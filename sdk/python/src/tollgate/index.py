@@ -185,7 +185,9 @@ class Index:
         address, time_us, reference = paid.address, paid.timestamp_us, paid.reference or None
         later = self.history(address, since=time_us, reference=reference)
         earlier = self.history(address, before=time_us, reference=reference, newest_first=True)
-        return any((it.id, it.received) == (paid.id, paid.received) for part in (later, earlier) for it in part)
+        return any(
+            (it.id, it.received) == (paid.id, paid.received) for part in (later, earlier) for it in part
+        )
 
     def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
         query = query | {"limit": _PAGE}
