@@ -1,0 +1,17 @@
+# One slow clock made every payment of a Go or TypeScript client expire
+
+- **Outcome:** Fixed.
+- **Test:** `sdk/go/clock_test.go` and `sdk/typescript/test/clock.test.ts`.
+- **Cost:** While a client ignores a clock, it reads a node's every 10 s. After its machine has slept, one payment may expire, as in Python and Rust.
+
+## How it showed
+
+An independent tester of the clients (a model) found it. One node of three was ten minutes slow. In each SDK, 7 to 10 of 20 clients had all five of their payments rejected as `expired`. A slow clock on the client's machine did the same.
+
+## The cause
+
+They counted from the earlier of their own clock and one node's, and learned nothing from `expired`.
+
+## The fix
+
+They follow the rule of Python and Rust: `expired` gives a lower bound on the ledger's time, and a clock behind that bound is ignored. Their `expiry` cannot wait, so they read the node's clock again in the background.
