@@ -110,6 +110,7 @@
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [Revoking tokens could stop a cluster for good](lease-outlasted-by-its-renewal.md)
+- [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
@@ -171,6 +172,8 @@
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
+- [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
@@ -231,6 +234,7 @@
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
 - [A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice](silent-store-taken-for-empty.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
+- [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
 - [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)
