@@ -71,12 +71,24 @@ func (c *Client) Ledger(ctx context.Context) (Ledger, error) {
 	if reply.Time == 0 {
 		return Ledger{}, errMisfit
 	}
-	c.clock.heardNode(reply.Time)
+	if midpointS, isDisputed := c.clock.heardNode(reply.Time); isDisputed && c.hasPassed(ctx, midpointS) {
+		c.clock.heardExpired(midpointS)
+	}
 	return reply.Ledger, nil
 }
 
+// hasPassed asks about a made-up ID with this expiry. Without an answer, the first payment will show it.
+func (c *Client) hasPassed(ctx context.Context, expiryS int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*answerWithin)
+	defer cancel()
+	var id PaymentID
+	bigEndian.PutUint32(id[28:], uint32(expiryS))
+	status, _ := c.Status(ctx, id)
+	return status == Expired
+}
+
 // Expiry adds a lifetime to this machine's clock or the node's, whichever is earlier. Five minutes suit most payments.
-// Once a payment has been rejected as expired, a clock that this shows to be slow is ignored.
+// A clock that the ledger has shown to be slow is ignored.
 func (c *Client) Expiry(lifetime time.Duration) time.Time {
 	nowS, asksNode := c.clock.now()
 	if asksNode {

@@ -1,6 +1,7 @@
 package tollgate
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -61,10 +62,14 @@ func (c *expiryClock) now() (unixS int64, asksNode bool) {
 	return max(earlier, c.passedS), asksNode
 }
 
-func (c *expiryClock) heardNode(unixS int64) {
+// heardNode gives the midpoint of the two clocks. If they disagree, ask whether the ledger has passed it.
+func (c *expiryClock) heardNode(unixS int64) (midpointS int64, isDisputed bool) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
 	c.node = reading{unixS, time.Now()}
+	own := time.Now().Unix()
+	midpointS = (own + unixS) / 2
+	return midpointS, midpointS > max(min(own, unixS), c.floor.nowS())+clockToleranceS && midpointS <= math.MaxUint32
 }
 
 func (c *expiryClock) heardExpired(expiryS int64) {

@@ -29,6 +29,16 @@ func TestAWrongClockCostsAtMostOnePayment(t *testing.T) {
 	}
 }
 
+func TestTheLedgerDecidesBetweenTwoClocksBeforeTheFirstPayment(t *testing.T) {
+	for _, it := range [][2]int64{{-600, 0}, {600, 0}, {600, 600}, {-600, -600}} {
+		node := nodeAhead(it[0], it[1])
+		node.tellsExpiries = true
+		client := clientOf(t, node)
+		must(client.Ledger(t.Context()))
+		same(t, countsFrom(client, it[1]), true)
+	}
+}
+
 func TestAFastClusterIsFollowedOnlyUntilItIsSetRight(t *testing.T) {
 	node := nodeAhead(yearS, yearS)
 	client := clientOf(t, node)

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +18,20 @@ type fakeNode struct {
 	clockAhead, ledgerAhead atomic.Int64
 	// How long each byte of a request takes to arrive.
 	perByte time.Duration
+	// Whether a look-up can say that a payment has expired.
+	tellsExpiries bool
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	type object = map[string]any
+	if id, ok := strings.CutPrefix(r.URL.Path, "/v1/payments/"); ok {
+		status := NotFound
+		if n.tellsExpiries && must(strconv.ParseInt(id[56:], 16, 64)) < time.Now().Unix()+n.ledgerAhead.Load() {
+			status = Expired
+		}
+		json.NewEncoder(w).Encode(object{"id": id, "status": status})
+		return
+	}
 	if r.Method == http.MethodGet {
 		json.NewEncoder(w).Encode(object{"time": time.Now().Unix() + n.clockAhead.Load()})
 		return

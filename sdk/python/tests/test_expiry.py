@@ -44,13 +44,26 @@ def test_an_expiry_too_far_ahead_leaves_the_payment_in_doubt(cluster: Cluster) -
     assert (doubt.value.code, cluster.client().status(mint.id)) == ("expiry_too_far", Status.NOT_FOUND)
 
 
-@pytest.mark.parametrize(("error_s", "expired_first"), [(YEAR_S, False), (-YEAR_S, True)])
-def test_a_wrong_clock_costs_at_most_one_expired_payment(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, error_s: int, expired_first: bool
+@pytest.mark.parametrize("error_s", [YEAR_S, -600, -YEAR_S])
+def test_a_wrong_clock_costs_no_payment(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, error_s: int
 ) -> None:
     wrong = SimpleNamespace(time=lambda: time.time() + error_s, monotonic=time.monotonic)
     monkeypatch.setattr("tollgate._clock.time", wrong)
     client = cluster.client()
+    outlast(client, "0" * 64, int(time.time()) - 60)
+    payment = Payment.mint([Output(ALICE.public, 1)], expiry=client.expiry())
+    client.submit(payment.sign(client.ledger, cluster.issuer))
+
+
+@pytest.mark.parametrize(("error_s", "expired_first"), [(YEAR_S, False), (-YEAR_S, True)])
+def test_a_clock_that_goes_wrong_later_costs_at_most_one_payment(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, error_s: int, expired_first: bool
+) -> None:
+    client = cluster.client()
+    client.expiry()
+    wrong = SimpleNamespace(time=lambda: time.time() + error_s, monotonic=time.monotonic)
+    monkeypatch.setattr("tollgate._clock.time", wrong)
 
     def mint() -> None:
         payment = Payment.mint([Output(ALICE.public, 1)], expiry=client.expiry())
@@ -70,7 +83,7 @@ def test_a_client_comes_back_from_a_ledger_time_that_was_ahead(
     monkeypatch.setattr(
         "tollgate._clock.time", SimpleNamespace(time=lambda: true_s, monotonic=lambda: true_s)
     )
-    clock = Clock(lambda: true_s + node_error_s)
+    clock = Clock(lambda: true_s + node_error_s, lambda _: False)
     clock.heard_expired(true_s + lead_s)
     assert clock.now() >= true_s + lead_s
 

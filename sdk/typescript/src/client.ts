@@ -30,20 +30,32 @@ export class Client {
   }
 
   /** Asks which ledger the cluster keeps, and notes the node's clock for `expiry`. */
-  ledger(options: CallOptions = {}): Promise<Ledger> {
-    return this.#lookUps.persist(options, async (send) => {
+  async ledger(options: CallOptions = {}): Promise<Ledger> {
+    const { time, ...ledger } = await this.#lookUps.persist(options, async (send) => {
       const { id, issuer, current_issuer, time } = (await send("/v1/ledger")) as Partial<
         Ledger & { current_issuer: string; time: number }
       >;
       if (!id || !issuer || !time) throw misfit();
-      this.#clock.heardNode(time);
-      return { id, issuer, currentIssuer: current_issuer };
+      return { id, issuer, currentIssuer: current_issuer, time };
     });
+    const midpoint = this.#clock.heardNode(time);
+    if (midpoint !== undefined && (await this.#hasPassed(midpoint, options))) this.#clock.heardExpired(midpoint);
+    return ledger;
+  }
+
+  /** Asks about a made-up ID with this expiry. Without an answer, the first payment will show it. */
+  async #hasPassed(expiry: number, { signal }: CallOptions): Promise<boolean> {
+    const late = new AbortController();
+    const timer = setTimeout(() => late.abort(), 2 * ANSWER_WITHIN_MS);
+    const options = { signal: signal ? AbortSignal.any([signal, late.signal]) : late.signal };
+    const status = await this.status(expiry.toString(16).padStart(64, "0"), options).catch(() => undefined);
+    clearTimeout(timer);
+    return status === "expired";
   }
 
   /**
    * Adds a lifetime to this machine's clock or the node's, whichever is earlier.
-   * Once a payment has been rejected as expired, a clock that this shows to be slow is ignored.
+   * A clock that the ledger has shown to be slow is ignored.
    */
   expiry(lifetimeS = 300): number {
     return Math.floor(this.#clock.nowS() + lifetimeS);

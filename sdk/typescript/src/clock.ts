@@ -39,8 +39,15 @@ export class ExpiryClock {
     return Math.max(earlier, this.#passedS);
   }
 
-  heardNode(unixS: number): void {
+  /** If the two clocks disagree, this gives their midpoint. Ask whether the ledger has passed it. */
+  heardNode(unixS: number): number | undefined {
     this.#nodeS = unixS - monotonicS();
+    const own = Date.now() / 1000;
+    const [midpoint, known] = [
+      Math.floor((own + unixS) / 2),
+      Math.max(Math.min(own, unixS), this.#floorS + monotonicS()),
+    ];
+    return midpoint > known + TOLERANCE_S && midpoint < 2 ** 32 ? midpoint : undefined;
   }
 
   heardExpired(expiry: number): void {

@@ -26,6 +26,14 @@ test("a wrong clock costs at most one payment", async (t) => {
   }
 });
 
+test("the ledger decides between two clocks before the first payment", async (t) => {
+  for (const node of WRONG_CLOCKS) {
+    const client = await clientOf(t, { ...node, tellsExpiries: true });
+    await client.ledger();
+    assert.ok(countsFrom(client, node.ledgerAheadS));
+  }
+});
+
 test("a fast cluster is followed only until it is set right", { timeout: 60_000 }, async (t) => {
   const node = { clockAheadS: YEAR_S, ledgerAheadS: YEAR_S };
   const client = await clientOf(t, node);

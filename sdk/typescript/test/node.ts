@@ -18,14 +18,18 @@ interface FakeNode {
   ledgerAheadS?: number;
   /** How long each byte of a request takes to arrive. */
   perByteMs?: number;
+  /** Whether a look-up can say that a payment has expired. */
+  tellsExpiries?: boolean;
 }
 
-function reply({ clockAheadS = 0, ledgerAheadS = 0 }: FakeNode, body: string) {
+function reply({ clockAheadS = 0, ledgerAheadS = 0, tellsExpiries }: FakeNode, path: string, body: string) {
+  const isExpired = (id: string) => parseInt(id.slice(56), 16) < nowS() + ledgerAheadS;
+  const [, asked] = path.split("/v1/payments/");
+  if (asked) return { id: asked, status: tellsExpiries && isExpired(asked) ? "expired" : "not_found" };
   if (!body) return { ...ledger, time: nowS() + clockAheadS };
   const outcomes = (JSON.parse(body) as { payments: { encoded: string }[] }).payments.map(({ encoded }) => {
     const { id } = SignedPayment.decode(encoded);
-    const isExpired = parseInt(id.slice(56), 16) < nowS() + ledgerAheadS;
-    return isExpired ? { id, status: "rejected", error: { code: "expired" } } : { id, status: "accepted" };
+    return isExpired(id) ? { id, status: "rejected", error: { code: "expired" } } : { id, status: "accepted" };
   });
   return { outcomes };
 }
@@ -35,7 +39,10 @@ export async function clientOf(t: TestContext, ...nodes: FakeNode[]) {
     const server = createServer((request, response) => {
       text(request).then(
         (body) =>
-          setTimeout(() => response.end(JSON.stringify(reply(node, body))), body.length * (node.perByteMs ?? 0)),
+          setTimeout(
+            () => response.end(JSON.stringify(reply(node, request.url!, body))),
+            body.length * (node.perByteMs ?? 0),
+          ),
         () => response.destroy(),
       );
     }).listen(0, "127.0.0.1");

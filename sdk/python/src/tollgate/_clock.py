@@ -2,7 +2,7 @@
 
 An expiry that is too early costs one `expired`, which is final. One that is a year ahead leaves the payment in
 doubt for a year. So the client takes the earlier of its own clock and a node's, and ignores a clock only
-when the ledger has shown it to be slow.
+when the ledger has shown it to be slow. If the two disagree, it asks whether the ledger has passed their midpoint.
 
 The ledger's time can itself be ahead, and then stands still until true time has caught up. A client follows it
 meanwhile, but must come back afterwards, or all its payments would expire too far ahead to be admitted.
@@ -21,8 +21,8 @@ _NODE_READING_LIFE_S = 10
 class Clock:
     """Keeps other clocks as their distance from the monotonic one."""
 
-    def __init__(self, read_node: Callable[[], int]) -> None:
-        self._read_node = read_node
+    def __init__(self, read_node: Callable[[], int], has_passed: Callable[[int], bool]) -> None:
+        self._read_node, self._has_passed = read_node, has_passed
         self._node: float | None = None
         self._node_read_at = -math.inf
         self._passed = 0
@@ -32,14 +32,21 @@ class Clock:
         is_own_slow = time.time() + _TOLERANCE_S < self._floor + time.monotonic()
         is_node_old = time.monotonic() >= self._node_read_at + _NODE_READING_LIFE_S
         if (node := self._node) is None or (is_own_slow and is_node_old):
-            node = self._node = self._read_node() - time.monotonic()
-            self._node_read_at = time.monotonic()
+            node = self._read_node() - time.monotonic()
+            self._settle_dispute(time.time(), node + time.monotonic())
+            self._node, self._node_read_at = node, time.monotonic()
         floor, clocks = self._floor + time.monotonic(), (time.time(), node + time.monotonic())
         if plausible := [it for it in clocks if it + _TOLERANCE_S >= floor]:
             return int(max(min(plausible), floor))
         # Both clocks are behind the floor, so the ledger's time may have stood still.
         self._floor = self._passed - time.monotonic()
         return int(max(min(clocks), self._passed))
+
+    def _settle_dispute(self, own: float, node: float) -> None:
+        midpoint = int((own + node) / 2)
+        is_open = 2**32 > midpoint > max(min(own, node), self._floor + time.monotonic()) + _TOLERANCE_S
+        if is_open and self._has_passed(midpoint):
+            self.heard_expired(midpoint)
 
     def heard_expired(self, expiry: int) -> None:
         """The ledger's time is past `expiry`. The node's clock is read again, in case this machine has slept."""

@@ -96,7 +96,7 @@ class Client:
         settings = Settings(endpoints, token, ca)
         order, links = (settings.endpoints, 1) if in_order else (spread(settings.endpoints), USUAL_LINKS)
         self._transport = Transport(list(map(url_of, order)), settings, deadline_s, patience_s, links)
-        self._clock = Clock(self._node_time)
+        self._clock = Clock(self._node_time, self._has_passed)
 
     def __enter__(self) -> Self:
         return self
@@ -316,6 +316,12 @@ class Client:
             raise unexpected(reply)
 
         return self._look_up("/v1/ledger", read)
+
+    def _has_passed(self, expiry: int) -> bool:
+        """Asks about a made-up ID with this expiry. Without an answer, the first payment will show it."""
+        with suppress(TollgateError):
+            return self.status(f"{expiry:064x}") == Status.EXPIRED
+        return False
 
     def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
         return self._transport.persist(lambda send: read(send(path, None)), Unavailable)
