@@ -85,36 +85,45 @@ impl Submission {
 
 impl Fields {
     fn into_payment(self) -> Result<SignedPayment, ApiError> {
-        let inputs =
-            (0..=u16::MAX).zip(self.inputs).map(|(position, InputFields { coin, owner, amount })| {
-                let at_fault =
-                    |error: ApiError| error.at_field(format_args!("fields.inputs[{position}].amount"));
-                let amount = checked(amount, InvalidPayment::ZeroInput(position)).map_err(at_fault)?;
-                Ok(Input { coin, owner, amount })
-            });
-        let outputs = (0..=u16::MAX).zip(self.outputs).map(|(index, OutputFields { owner, amount })| {
-            let at_fault = |error: ApiError| error.at_field(format_args!("fields.outputs[{index}].amount"));
-            Ok(Output {
-                owner,
-                amount: checked(amount, InvalidPayment::ZeroOutput(index)).map_err(at_fault)?,
+        // An amount that breaks rule 9 fits in no draft. So another stands in for it, while the earlier rules are checked.
+        let mut bad_amount = None;
+        let mut checked = |amount, if_zero, side: &str, position: u16| {
+            to_amount(amount, if_zero).unwrap_or_else(|error| {
+                bad_amount.get_or_insert(error.at_field(format_args!("fields.{side}[{position}].amount")));
+                Amount::new(1).expect("one is not zero")
             })
+        };
+        let inputs = (0..=u16::MAX).zip(self.inputs).map(|(at, InputFields { coin, owner, amount })| Input {
+            coin,
+            owner,
+            amount: checked(amount, InvalidPayment::ZeroInput(at), "inputs", at),
         });
+        let inputs = inputs.collect();
+        let outputs = (0..=u16::MAX).zip(self.outputs).map(|(at, OutputFields { owner, amount })| Output {
+            owner,
+            amount: checked(amount, InvalidPayment::ZeroOutput(at), "outputs", at),
+        });
+        let outputs = outputs.collect();
         let malformed = || ApiError::from(Rejection { reason: RejectReason::Malformed, input: None });
         let draft = Draft {
             kind: self.kind,
             placement: self.placement,
             nonce: self.nonce.0.try_into().map_err(|_| malformed().at_field("fields.nonce"))?,
             expiry: self.expiry,
-            inputs: inputs.collect::<Result<_, ApiError>>()?,
-            outputs: outputs.collect::<Result<_, ApiError>>()?,
+            inputs,
+            outputs,
             reference: self.reference.0,
         };
         let signatures: Vec<_> = self.signatures.into_iter().map(|signature| signature.0).collect();
-        Ok(draft.seal()?.with_signatures(&signatures)?)
+        use InvalidPayment::{Overflow, Unbalanced, WeakOwner};
+        match (draft.seal(), bad_amount) {
+            (Ok(_) | Err(Overflow | Unbalanced { .. } | WeakOwner(_)), Some(error)) => Err(error),
+            (payment, _) => Ok(payment?.with_signatures(&signatures)?),
+        }
     }
 }
 
-fn checked(amount: Decimal, if_zero: InvalidPayment) -> Result<Amount, ApiError> {
+fn to_amount(amount: Decimal, if_zero: InvalidPayment) -> Result<Amount, ApiError> {
     let amount = amount.0.try_into().map_err(|_| InvalidPayment::Overflow)?;
     Ok(Amount::new(amount).ok_or(if_zero)?)
 }

@@ -163,3 +163,21 @@ async fn a_client_cannot_make_admin_calls() {
     assert_eq!(call(api.address, Some("client"), "GET /admin", "").await.error(), (403, "scope_missing"));
     assert_eq!(call(api.address, Some("admin"), "GET /admin", "").await.status, 200);
 }
+
+#[tokio::test]
+async fn fields_are_checked_in_the_order_of_the_rules() {
+    let api = TestServer::open().await;
+    for (amount, ninth) in [("0", "zero_amount"), ("18446744073709551616", "overflow")] {
+        let input = json!({ "coin": format!("{ID}:0"), "owner": ID, "amount": amount });
+        for (inputs, reference_bytes, code) in
+            [(1, 65, "reference_too_long"), (0, 0, "no_inputs"), (2, 0, "repeated_input"), (1, 0, ninth)]
+        {
+            let body = json!({ "fields": {
+                "kind": "transfer", "placement": "scatter", "expiry": 1, "reference": "00".repeat(reference_bytes),
+                "inputs": vec![&input; inputs], "outputs": [{ "owner": ID, "amount": amount }], "signatures": [],
+            }});
+            let answer = call(api.address, Some("client"), "POST /v1/payments", &body.to_string()).await;
+            assert_eq!(answer.error(), (422, code));
+        }
+    }
+}
