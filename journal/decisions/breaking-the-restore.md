@@ -56,6 +56,5 @@ Rival exporters can delete each other's files, but a lost file is made again fro
 
 No answer of the cluster is wrong in these.
 
-- `wallet history` still lists a lost payment as sent.
 - A child of a payment that is lost for good, and not barred, gets `parent_unseen` for minutes, like that of any expired parent.
 - By reading: if a store fails for a moment while `plan` reads, and the other lacks a file, `plan` reports a gap and suggests `--until`. Running it again finds the file.

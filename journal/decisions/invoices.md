@@ -40,4 +40,4 @@ It now spends the coin in a *receipt* to the wallet's own key, and the ledger le
 The test is `no_backup_takes_an_invoice_again`.
 
 The ledger accepts two payments with one reference, and has no index of references. So a backup knows a second payment for one invoice only from the receipt in the feed. Waiting for a complete search would stop
-`receive` on a large ledger, and for tokens without the `feed` scope. A backup that cannot search may thus deliver again, but only for an order that has also been paid again.
+`receive` on a large ledger, and for tokens without the `feed` scope. So at first it did not wait, and a backup that could not search delivered again. [It now waits](once-in-the-wallet.md).

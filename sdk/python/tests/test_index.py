@@ -23,6 +23,7 @@ from tollgate import (
     Output,
     Payment,
     PaymentRequest,
+    Rejected,
     RequestError,
     SecretKey,
     Unavailable,
@@ -133,6 +134,30 @@ def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> Non
     assert (index.balance(shop.address), index.balance(payer.address)) == (1000, 30)
 
 
+@pytest.mark.parametrize("is_spent", [False, True])
+def test_two_refunds_that_are_made_at_once_are_rivals(cluster: Cluster, index: Index, is_spent: bool) -> None:
+    shop, payer = SecretKey.generate(), SecretKey.generate()
+    sale = buy(cluster, payer, shop, 30, "order")
+    (paid,) = index.history(shop.address)
+    cluster.mint(shop, 1, 20, 21)
+    if is_spent:
+        submit(cluster, Payment.transfer(sale.coins, [Output(SecretKey.generate().public, 30)]), shop)
+    first, second = index.refund(paid, 20), index.refund(paid, 21)
+    submit(cluster, first, shop)
+    with pytest.raises(Rejected):
+        submit(cluster, second, shop)
+    with pytest.raises(ValueError, match="^10 of that payment is left"):
+        index.refund(paid, 21)
+
+
+def test_a_wallets_receipt_is_not_refunded(cluster: Cluster, index: Index) -> None:
+    shop = SecretKey.generate()
+    invoice_key = shop.for_invoice("a")
+    buy(cluster, invoice_key, shop, 30, invoice_key.public)
+    with pytest.raises(ValueError, match="not from others"):
+        index.refund(next(index.history(shop.address)))
+
+
 def test_a_webhook_is_believed_only_as_it_was_signed(cluster: Cluster, index: Index) -> None:
     deliveries: queue.Queue[tuple[dict[str, str], bytes]] = queue.Queue()
 
@@ -231,6 +256,11 @@ def test_the_wallet_waits_lists_and_refunds(cluster: Cluster, index: Index, tmp_
         assert not any(client.submit_all(mint.sign(client.ledger, cluster.issuer) for mint in mints))
     lines = wallet("statement").splitlines()
     assert len(lines) == 1003 and lines[-1].endswith("+1  balance 1049")
+
+    rival = index.refund(paid, 20)
+    wallet("refund", payment.id, "1")
+    with pytest.raises(Rejected):
+        submit(cluster, rival, shop)
 
 
 def test_what_goes_wrong_is_named(cluster: Cluster, index: Index) -> None:

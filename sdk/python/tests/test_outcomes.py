@@ -22,6 +22,7 @@ from tollgate import (
     MaybeLost,
     Output,
     Payment,
+    Rejected,
     RolledBack,
     SecretKey,
     SignedPayment,
@@ -188,3 +189,22 @@ def test_a_sweep_tells_a_lost_head_from_a_lost_link(status: str, error: type[Exc
     with gateway_url(respond) as url, Client(url) as client, pytest.raises(error):
         client.ledger = Ledger("00" * 16, ALICE.public)
         list(client.sweep(MINTS[0].payment.coins[0], MINTS[1].payment.coins, ALICE, expiry=1000))
+
+
+@pytest.mark.parametrize(("for_good", "error"), [(False, SweepExpired), (True, Rejected)])
+def test_a_sweep_blames_a_receipt_that_is_lost_for_good(for_good: bool, error: type[Exception]) -> None:
+    head, receipt = (mint.payment.coins[0] for mint in MINTS[:2])
+    look_ups = iter(
+        [
+            {"id": str(head.id), "status": "unspent", "owner": head.owner, "amount": str(head.amount)},
+            {"id": str(receipt.id), "status": "maybe_lost", "for_good": for_good},
+        ]
+    )
+    expired = {"outcomes": [{"status": "rejected", "error": LOST | {"code": "expired"}}]}
+    with (
+        gateway_url(lambda request: (200, expired if request else next(look_ups))) as url,
+        Client(url) as client,
+        pytest.raises(error),
+    ):
+        client.ledger = Ledger("00" * 16, ALICE.public)
+        list(client.sweep(head, [receipt], ALICE, expiry=1000))

@@ -1,65 +1,76 @@
 //! `tollgate wallet`, as a shop uses it and as its customers might abuse it.
 
+mod copies;
+
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::Value;
 use tollgate_client::wallet::read_key;
 use tollgate_local::Spec;
-use tollgate_payment::Address;
+use tollgate_payment::{Address, SecretKey};
 
 use crate::commands::tollgate;
 use crate::support::TestCluster;
 
-struct WalletCli<'a> {
-    cluster: &'a TestCluster,
-    name: &'static str,
+pub struct WalletCli<'a> {
+    pub cluster: &'a TestCluster,
+    pub name: &'static str,
 }
 
 impl<'a> WalletCli<'a> {
-    fn with_1000(cluster: &'a TestCluster, name: &'static str) -> Self {
+    pub fn with_1000(cluster: &'a TestCluster, name: &'static str) -> Self {
         let wallet = Self { cluster, name };
         wallet.run("new");
         wallet.run("mint 1000");
         wallet
     }
 
-    fn command(&self, args: &str) -> Command {
+    pub fn command(&self, args: &str) -> Command {
         tollgate(self.cluster, &format!("wallet --json --wallet {} {args}", self.name))
     }
 
+    pub fn key(&self) -> SecretKey {
+        read_key(&self.record().with_file_name("key")).unwrap()
+    }
+
+    pub fn record(&self) -> PathBuf {
+        self.cluster.local.dir().join(self.name).join(format!("{}.json", self.cluster.ledger.id))
+    }
+
     /// A backup of those of the wallet's files whose names begin with `prefix`.
-    fn copy(&self, name: &'static str, prefix: &str) -> Self {
+    pub fn copy(&self, name: &'static str, prefix: &str) -> Self {
         let [from, to] = [self.name, name].map(|name| self.cluster.local.dir().join(name));
         fs::create_dir(&to).unwrap();
-        for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-            if file.file_name().to_str().unwrap().starts_with(prefix) {
-                fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        for file in ["key".into(), format!("{}.json", self.cluster.ledger.id)] {
+            if file.starts_with(prefix) && from.join(&file).exists() {
+                fs::copy(from.join(&file), to.join(&file)).unwrap();
             }
         }
         Self { name, ..*self }
     }
 
     #[track_caller]
-    fn run(&self, args: &str) -> Value {
+    pub fn run(&self, args: &str) -> Value {
         let output = self.command(args).output().unwrap();
         assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
     #[track_caller]
-    fn refuses(&self, args: &str, why: &str) {
+    pub fn refuses(&self, args: &str, why: &str) {
         let output = self.command(args).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(why), "{args}: {}: {said}", output.status);
     }
 
-    fn address(&self, args: &str) -> String {
+    pub fn address(&self, args: &str) -> String {
         self.run(args)["address"].as_str().unwrap().into()
     }
 
     /// Returns the payee's coin and the change, each as its ID and its amount.
-    fn pay(&self, address: &str, amount: u64) -> [String; 2] {
+    pub fn pay(&self, address: &str, amount: u64) -> [String; 2] {
         let paid = self.run(&format!("pay {address} {amount}"));
         [0, 1].map(|index| told(&paid["coins"][index]))
     }
@@ -76,7 +87,7 @@ fn issue(cluster: &TestCluster, args: &str) -> String {
     format!("--token {}", stdout_of(tollgate(cluster, &format!("credential issue {args}"))))
 }
 
-fn told(coin: &Value) -> String {
+pub fn told(coin: &Value) -> String {
     ["coin", "amount"].map(|field| coin[field].as_str().unwrap()).join(" ")
 }
 
@@ -188,10 +199,10 @@ async fn no_backup_takes_an_invoice_again() {
     let searched = shop.copy("searched", "");
     let blind = issue(&cluster, "till --scope pay");
 
-    shop.run(&format!("{first} {blind}"));
+    shop.run(&first);
     for copy in [&old, &key_alone, &searched] {
         copy.refuses(&format!("{first} {blind}"), "spent");
-        copy.refuses(&format!("{second} --deadline 600"), "already taken");
+        copy.refuses(&second, "already taken");
     }
     searched.refuses(&first, "already taken");
 

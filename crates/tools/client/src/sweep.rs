@@ -16,7 +16,7 @@ use thiserror::Error;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_payment::{
     Amount, ClientRequest, ClientResponse, Draft, Expiry, Input, InvalidPayment, Ledger, Output, Payment,
-    PublicKey, Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
+    PublicKey, RejectReason, Rejection, Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
 use crate::{Client, CoinState, ConnectionError, Error, Tag, TryError, dispatch::open_stream};
@@ -92,7 +92,7 @@ impl Client {
         let swept = Swept { head, links: 0 };
         let ledger = self.ledger().await.map_err(|error| SweepError::Stopped(swept, error))?;
         let links = pin!(signed_links(swept, expiry, receipts, keys, ledger));
-        let chain = Chain {
+        let mut chain = Chain {
             client: self,
             links,
             accepted,
@@ -106,14 +106,22 @@ impl Client {
             progress_at: Instant::now(),
             failures: 0,
             ending: None,
+            rejected_receipt: None,
         };
         let outcome = chain.run().await;
-        // A link whose head is lost only waits for it, and then expires.
-        if let Err(SweepError::Expired(swept) | SweepError::Stopped(swept, Error::InDoubt(_))) = outcome
-            && let Ok(CoinState::MaybeLost { .. }) =
-                self.with_deadline(self.timeouts.patience.min(self.timeouts.deadline)).coin(swept.head).await
-        {
-            return Err(SweepError::HeadLost(swept));
+        // A link whose input is lost only waits for it, and then expires.
+        if let Err(SweepError::Expired(swept) | SweepError::Stopped(swept, Error::InDoubt(_))) = outcome {
+            let client = self.with_deadline(self.timeouts.patience.min(self.timeouts.deadline));
+            if let Ok(CoinState::MaybeLost { .. }) = client.coin(swept.head).await {
+                return Err(SweepError::HeadLost(swept));
+            }
+            let next_receipt = chain.window.front().map(|(link, _)| link.payment().input(1));
+            if let Some(receipt) = next_receipt.or(chain.rejected_receipt)
+                && let Ok(CoinState::MaybeLost { for_good: true }) = client.coin(receipt).await
+            {
+                let rejection = Rejection { reason: RejectReason::SpentOrMissing, input: Some(1) };
+                return Err(SweepError::Stopped(swept, Error::Rejected(rejection)));
+            }
         }
         outcome
     }
@@ -180,14 +188,16 @@ struct Chain<'a, L, A> {
     failures: u32,
     /// Once set, the window takes no more links, and the chain ends in this way when it is empty.
     ending: Option<Result<(), SweepError>>,
+    /// The receipt of the earliest link that was rejected.
+    rejected_receipt: Option<Input>,
 }
 
 impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, L, A> {
-    async fn run(mut self) -> Result<Swept, SweepError> {
+    async fn run(&mut self) -> Result<Swept, SweepError> {
         loop {
             let position = self.client.in_use();
             let Err(try_error) = self.run_stream(position).await else {
-                return self.ending.unwrap_or(Ok(())).map(|()| self.swept);
+                return self.ending.take().unwrap_or(Ok(())).map(|()| self.swept);
             };
             let stopped = |error| SweepError::Stopped(self.swept, error);
             self.failures += 1;
@@ -296,6 +306,7 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                     } else {
                         SweepError::Stopped(before, error)
                     }));
+                    self.rejected_receipt = Some(self.window[position].0.payment().input(1));
                     self.window.truncate(position);
                 }
                 ClientResponse::Submit(Verdict::Retry(retry)) => {

@@ -7,10 +7,10 @@ from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
-from functools import cached_property
 from typing import Any, Self, TypeVar
 
 from ._balancer import USUAL_LINKS, spread
+from ._cached import cached_property
 from ._clock import Clock
 from ._gatherer import BATCH_BYTES, BATCH_PAYMENTS, Settle
 from ._settings import Settings, url_of
@@ -234,19 +234,21 @@ class Client:
             try:
                 accepted = self._transport.persist(accepted_prefix, InDoubt)
             except (SweepExpired, InDoubt) as stopped:
-                # A link whose head is lost only waits for it, and then expires.
+                # A link whose input is lost only waits for it, and then expires.
                 if isinstance(stopped, SweepExpired) or stopped.code == "parent_unseen":
-                    self._check_head(window[0].payment.inputs[0])
+                    self._check_inputs(*window[0].payment.inputs)
                 raise
             for _ in range(accepted):
                 yield window.popleft().payment.coins[0]
         if unbuilt:
             raise unbuilt
 
-    def _check_head(self, head: Coin) -> None:
+    def _check_inputs(self, head: Coin, receipt: Coin) -> None:
         with suppress(Unavailable):
             if self.coin(head) in (Absent.MAYBE_LOST, Absent.MAYBE_LOST_FOR_GOOD):
                 raise BadHead(f"{head.id}: a restore has lost it; go on from the last head that is unspent")
+            if self.coin(receipt) == Absent.MAYBE_LOST_FOR_GOOD:
+                raise Rejected("spent_or_missing", f"a restore has lost the receipt {receipt.id}", 1)
 
     def _links(
         self, head: Coin, receipts: Iterable[Coin], keys: Iterable[SecretKey], expiry: int

@@ -13,13 +13,13 @@ from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
 import grpc
 from google.protobuf.message import DecodeError
 
+from ._cached import cached_property
 from ._settings import Settings, host_and_port, url_of
 from .addresses import parse_address
 from .errors import Denied, RequestError, RolledBack, TollgateError

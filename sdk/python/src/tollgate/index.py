@@ -5,18 +5,18 @@ import os
 import re
 import time
 from collections.abc import Iterator, Sequence
-from functools import cached_property
 from typing import Self
 from urllib.parse import urlencode
 
 from ._balancer import USUAL_LINKS, spread
+from ._cached import cached_property
 from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport
 from .addresses import parse_address
-from .coins import pay
+from .coins import choose_coins
 from .entries import Entry, read_coins
 from .errors import InsufficientFunds, RequestError, Unavailable
-from .payment import Coin, Output, Payment
+from .payment import MAX_INPUTS, Coin, Output, Payment
 from .request import PaymentRequest
 from .webhooks import Webhook
 
@@ -135,12 +135,18 @@ class Index:
         """The transfer that pays back `amount`, or else all that has yet to be refunded. Sign it and submit it.
 
         It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
-        the payment. A refund in doubt does not count yet, so get its final answer before you make another.
+        the payment. Two refunds that are made before either is accepted spend a common coin, so one is rejected.
+        After `Rejected`, call this again.
         """
-        if paid.change or not paid.received:
+        # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
+        is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
+        if paid.change or not paid.received or is_moved:
             raise ValueError("that payment is not from others to this address")
         if to is None and len(paid.counterparties) != 1:
             raise ValueError("the payment has no single payer, so say `to` whom the refund goes")
+        # The coins are read first, so a refund that is accepted after the count below has spent one of the anchors.
+        coins = self.coins(paid.address)
+        anchors = self._anchors(paid, coins)
         # A whole ID would not fit.
         reference, left = f"refund:{paid.id[:56]}", paid.received
         for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
@@ -153,8 +159,29 @@ class Index:
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
         payee = Output.to(paid.counterparties[0] if to is None else to, amount)
-        coins, owner = self.coins(paid.address, amount=amount), parse_address(paid.address)
-        return pay(coins, [payee], change_to=owner, reference=reference.encode(), expiry=expiry)
+        inputs = list(anchors)
+        if (missing := amount - sum(coin.amount for coin in anchors)) > 0:
+            inputs += choose_coins(set(coins) - anchors, missing)
+        kept = sum(coin.amount for coin in inputs) - amount
+        change = [Output.to(paid.address, kept)] if kept else []
+        return Payment.transfer(inputs, [payee, *change], reference.encode(), expiry=expiry)
+
+    def _anchors(self, paid: Entry, coins: list[Coin]) -> set[Coin]:
+        """Every refund spends the payment's first coin, or once that is spent the owner's oldest, as the wallet's do.
+
+        An index that began from an export cannot tell which of that export's coins is the oldest, so it gives them all.
+        """
+        oldest = set(coins)
+        if paid.coins[0] in oldest:
+            return {paid.coins[0]}
+        for entry in self.history(paid.address, newest_first=True):
+            for coin in reversed(entry.coins):
+                if len(oldest) <= 1:
+                    return oldest
+                oldest.discard(coin)
+        if len(oldest) >= MAX_INPUTS:
+            raise RequestError("too many of the coins are older than the index; gather them, and then refund")
+        return oldest
 
     def set_webhook(self, address: str, url: str, *, secret: str | None = None) -> str:
         """Has the owner's later payments sent to `url`. Returns the secret, which is new unless you give it."""

@@ -8,10 +8,10 @@ import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
-from functools import cached_property
 from typing import Self
 
 from . import _proofs
+from ._cached import cached_property
 from .addresses import format_address, is_weak, parse_address
 from .errors import InvalidPayment
 from .keys import Ledger, SecretKey

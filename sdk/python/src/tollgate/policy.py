@@ -5,13 +5,13 @@ import re
 from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
-from functools import cached_property
 from io import BytesIO
 from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ec import SECP256R1, EllipticCurvePublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from ._cached import cached_property
 from .addresses import format_address, is_weak, parse_address
 
 MAX_KEYS, MAX_PARTS, MAX_DEPTH = 16, 32, 4

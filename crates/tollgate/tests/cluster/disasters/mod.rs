@@ -11,6 +11,7 @@ mod mishaps;
 mod old_archives;
 mod stores;
 mod under_load;
+mod wallets;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -10,7 +10,7 @@ use tollgate_payment::{
     PaymentRequest, Policy, SecretKey, show_reference,
 };
 
-use super::{Search, Wallet, WalletError, WalletEvent, read_key, read_policy, statement};
+use super::{Search, Wallet, WalletError, history, read_key, read_policy, statement};
 use crate::index::{Index, LOCAL_INDEX};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
@@ -44,7 +44,7 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     connect: ConnectArgs,
-    /// The index, which `statement`, `wait` and `refund` ask
+    /// The index, which `statement` and `wait` ask
     #[arg(long, env = "TOLLGATE_INDEX", value_name = "URL", default_value = LOCAL_INDEX)]
     index: String,
     /// How long to keep trying
@@ -136,7 +136,7 @@ enum WalletCommand {
         /// The invoice that it must have been paid for. Without one, nothing shows who paid the coin, or for what
         #[arg(long, value_name = "NAME")]
         invoice: Option<String>,
-        /// Refuse a coin that is worth less
+        /// Refuse a payment of less
         #[arg(long, value_name = "AMOUNT")]
         due: Option<Amount>,
     },
@@ -196,11 +196,28 @@ pub(super) struct WalletReport {
     pub json: Value,
 }
 
+/// What is left to do, once it is known whether the report was shown.
+enum Sequel {
+    None,
+    Paid(Wallet),
+    Received(Wallet),
+}
+
 pub async fn run(args: Args) -> Result<()> {
-    let (report, payer) = args.report().await?;
+    let (report, sequel) = args.report().await?;
     let text = if args.json { report.json.to_string() } else { report.text };
     let printed = writeln!(stdout(), "{text}").and_then(|()| stdout().flush());
-    let Some(payer) = payer else { return Ok(printed?) };
+    let payer = match sequel {
+        Sequel::Paid(wallet) => wallet,
+        Sequel::Received(mut wallet) if printed.is_err() => {
+            wallet
+                .retract_receive()
+                .context("the coin was received, but that can be neither shown nor undone")?;
+            return printed
+                .context("the coin is not received, since that cannot be shown; repeat the command");
+        }
+        Sequel::Received(_) | Sequel::None => return Ok(printed?),
+    };
     printed.context("the payment was accepted, but cannot be shown; run `tollgate wallet resume`")?;
     payer
         .acknowledge()
@@ -208,9 +225,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    /// Also returns the wallet, if it has made a payment that must be acknowledged once it is shown.
-    async fn report(&self) -> Result<(WalletReport, Option<Wallet>)> {
-        let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Some(wallet)));
+    async fn report(&self) -> Result<(WalletReport, Sequel)> {
+        let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Sequel::Paid(wallet)));
         let report = match &self.command {
             WalletCommand::New => address(Wallet::create(&self.wallet)?),
             WalletCommand::Address { invoice: None, .. } => address(Wallet::address(&self.wallet)?),
@@ -225,7 +241,7 @@ impl Args {
                 }
                 balance(&wallet, &search)
             }
-            WalletCommand::History => history(&self.open().await?),
+            WalletCommand::History => history::report(&self.open().await?).await,
             WalletCommand::Statement { from } => {
                 let (owner, index) = (Wallet::address(&self.wallet)?, self.index()?);
                 index.check_ledger(self.client()?.ledger().await?.id).await?;
@@ -237,7 +253,7 @@ impl Args {
             }
             WalletCommand::Refund { payment, amount, to } => {
                 let mut wallet = self.open().await?;
-                return paid(wallet.refund(&self.index()?, *payment, *amount, *to).await?, wallet);
+                return paid(wallet.refund(*payment, *amount, *to).await?, wallet);
             }
             WalletCommand::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.read()?, self.open().await?);
@@ -267,7 +283,8 @@ impl Args {
                 wallet.receive(*coin, *amount, invoice.as_deref(), *due).await?;
                 let balance = wallet.balance().to_string();
                 let text = format!("received {amount}\nbalance {balance} {ON_RECORD}");
-                WalletReport { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
+                let json = json!({ "coin": coin, "amount": amount, "balance": balance });
+                return Ok((WalletReport { text, json }, Sequel::Received(wallet)));
             }
             WalletCommand::Resume => {
                 let mut wallet = self.open().await?;
@@ -290,7 +307,7 @@ impl Args {
             }
             WalletCommand::Lookup { id, .. } => look_up_payment(&self.client()?, id.parse()?).await?,
         };
-        Ok((report, None))
+        Ok((report, Sequel::None))
     }
 
     fn client(&self) -> Result<Client> {
@@ -343,7 +360,7 @@ fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
     WalletReport { text: lines.join("\n"), json }
 }
 
-fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
+pub(super) fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
     if *owner == wallet.owner() {
         format!("  {coin}  {amount}  (kept here)")
     } else {
@@ -351,25 +368,7 @@ fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
     }
 }
 
-fn history(wallet: &Wallet) -> WalletReport {
-    let mut lines = Vec::new();
-    for event in wallet.history() {
-        match event {
-            WalletEvent::Sent { id, reference, coins } => {
-                lines.push(format!("sent {id}  {}", reference.escape_debug()));
-                lines.extend(coins.iter().map(|coin| made(coin, wallet)));
-            }
-            WalletEvent::Received { coin: Input { coin, amount, .. }, invoice } => {
-                lines.push(format!("received {coin}  {amount}  {}", invoice.as_deref().unwrap_or_default()));
-            }
-        }
-    }
-    lines.extend(doubt(wallet));
-    let json = json!({ "history": wallet.history(), "in_doubt": wallet.in_doubt().map(Payment::id) });
-    WalletReport { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
-}
-
-fn doubt(wallet: &Wallet) -> Option<String> {
+pub(super) fn doubt(wallet: &Wallet) -> Option<String> {
     let id = wallet.in_doubt()?.id();
     Some(format!("payment {id} is in doubt; find out with `tollgate wallet resume`"))
 }

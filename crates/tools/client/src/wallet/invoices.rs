@@ -1,28 +1,26 @@
-//! Paying a request, and taking a payment once.
-//!
-//! A folder cannot tell that it is an old backup, so the ledger records each invoice that is taken. The record is a
-//! *receipt*: a payment from the wallet to itself, which spends the invoice's coin, and whose reference stands for the invoice.
+//! Paying a request, and taking a payment, each [once](super::once).
 
-use tollgate_payment::{Amount, CoinId, Draft, Input, Output, Payment, PaymentRequest, PublicKey};
+use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentRequest};
 
-use super::{Search, Wallet, WalletError, WalletEvent};
-use crate::{CoinState, FoundPayment, PaymentState};
+use super::once::is_gone;
+use super::{Wallet, WalletError, WalletEvent};
+use crate::{CoinState, Error, FoundPayment, PaymentState};
 
-/// A receipt's reference is the invoice's public key in hexadecimal, which only the wallet can derive.
-const RECEIPT_REFERENCE_BYTES: usize = 64;
-
-/// The reference, if the payment has the form of a receipt of this owner's.
-pub(super) fn receipt_of(owner: PublicKey, payment: &Payment) -> Option<String> {
-    let reference =
-        str::from_utf8(payment.reference()).ok().filter(|it| it.len() == RECEIPT_REFERENCE_BYTES)?;
-    let payer = payment.inputs().next()?.owner;
-    let is_to_itself =
-        (payer == owner || payer.to_string() == reference) && payment.outputs().all(|it| it.owner == owner);
-    is_to_itself.then(|| reference.into())
+/// A coin that somebody says that they have paid, as the ledger knows it.
+pub(super) struct Offer {
+    pub coin: Input,
+    is_unspent: bool,
+    /// `None` if the token may not read it.
+    parent: Option<Payment>,
+    /// All that the parent pays to the main key. At an invoice's key only this coin counts, since no search finds others.
+    pub paid: u64,
+    /// The parent's first coin at the main key.
+    pub first_coin: Option<CoinId>,
 }
 
 impl Wallet {
-    /// `amount` is needed if the request names none. A request that names one is paid only once.
+    /// `amount` is needed if the request names none. A request that names one is paid only once, by all copies of the
+    /// wallet together, so paying it needs a complete [search](Wallet::search).
     pub async fn pay_request(
         &mut self,
         request: &PaymentRequest,
@@ -36,26 +34,30 @@ impl Wallet {
             (due, given) => due.or(given).ok_or(WalletError::NoAmount)?,
         };
         let payee = Output { owner: request.address().0, amount };
-        for event in &self.holdings.history {
-            if let WalletEvent::Sent { id, reference, coins } = event
-                && reference == request.reference()
-                && coins.iter().any(|coin| (coin.owner, Some(coin.amount)) == (payee.owner, request.amount()))
-            {
-                match self.client.status(*id).await? {
-                    PaymentState::Accepted => return Err(WalletError::AlreadyPaid(*id)),
-                    PaymentState::MaybeLost { for_good: false } | PaymentState::NotFound => {
-                        return Err(WalletError::MayReturn(*id));
-                    }
-                    PaymentState::MaybeLost { for_good: true } | PaymentState::Expired => {}
-                }
+        if request.amount().is_none() {
+            return self.pay(&[payee], request.reference().as_bytes()).await;
+        }
+        self.refuse_if_in_doubt()?;
+        let deadline = self.deadline();
+        loop {
+            let search = self.catch_up().await?;
+            let earlier = self.earlier(request.reference()).await?;
+            match earlier.iter().filter(|it| it.outputs.contains(&payee)).max_by_key(|it| it.is_on_ledger) {
+                Some(paid) if paid.is_on_ledger => return Err(WalletError::AlreadyPaid(paid.id)),
+                Some(lost) => return Err(WalletError::MayReturn(lost.id)),
+                None => search.require()?,
+            }
+            if let Some(payment) = self.pay_from_anchor(None, payee, request.reference(), deadline).await? {
+                return Ok(payment);
             }
         }
-        self.pay(&[payee], request.reference().as_bytes()).await
     }
 
-    /// Checks the coin with the ledger, and keeps it if it is new money, paid for `invoice`, and worth at least `due`.
-    /// It succeeds at most once for a coin and once for an invoice, and never for the wallet's change. Taking an invoice
-    /// spends the coin, and gives the wallet another of the same amount.
+    /// Checks the coin with the ledger, and keeps it if it is new money, paid for `invoice`, and worth at least `due` after
+    /// any refunds. For an invoice, the other coins of its payment count too. It never succeeds for the wallet's change.
+    ///
+    /// It succeeds at most once for a coin in this folder, and once for an invoice in all copies of the wallet together.
+    /// Taking an invoice needs a complete [search](Wallet::search), and pays the coin to the wallet itself.
     pub async fn receive(
         &mut self,
         coin: CoinId,
@@ -63,115 +65,150 @@ impl Wallet {
         invoice: Option<&str>,
         due: Option<Amount>,
     ) -> Result<(), WalletError> {
-        // Its receipt has spent such a coin, so the ledger would say only that.
-        let was_taken = |event: &WalletEvent| matches!(event, WalletEvent::Received { coin: taken, invoice: Some(_) } if taken.coin == coin);
-        if self.history().iter().any(was_taken) {
-            return Err(WalletError::NotNew);
-        }
-        let (coin, parent) = self.look_up(coin, amount, invoice).await?;
-        let is_known = |event: &WalletEvent| match event {
-            WalletEvent::Sent { id, .. } => *id == coin.coin.payment,
-            WalletEvent::Received { coin: received, .. } => *received == coin,
-        };
-        let is_change = parent.as_ref().is_some_and(|parent| parent.paid_to(self.owner()) == 0)
-            || self.in_doubt().is_some_and(|own| own.id() == coin.coin.payment);
-        if is_change || self.history().iter().any(is_known) {
-            return Err(WalletError::NotNew);
-        }
-        if invoice.zip(parent).is_some_and(|(name, parent)| name.as_bytes() != parent.reference()) {
+        self.last_received = None;
+        let offer = self.look_up(coin, amount, invoice).await?;
+        self.refuse_unless_new(&offer, invoice)?;
+        // An invoice's own key names it, so a payment to that needs no reference.
+        let reference =
+            offer.parent.as_ref().filter(|_| offer.coin.owner == self.owner()).map(Payment::reference);
+        if invoice.zip(reference).is_some_and(|(name, reference)| name.as_bytes() != reference) {
             return Err(WalletError::OtherInvoice);
         }
-        if let Some(due) = due.filter(|due| amount < *due) {
-            return Err(WalletError::Underpaid { paid: amount, due });
+        let (paid, due) = (invoice.and(Amount::new(offer.paid)).unwrap_or(amount), due.unwrap_or(amount));
+        if paid < due {
+            return Err(WalletError::Underpaid { paid, due });
         }
-        let first = self.history().iter().find_map(|event| match event {
-            WalletEvent::Received { coin, invoice: Some(name) } if Some(&**name) == invoice => {
-                Some(coin.coin)
+        let Some(invoice) = invoice else {
+            // A refund spends the payment's first coin, if nothing else has.
+            if !offer.is_unspent {
+                self.catch_up().await?.require()?;
             }
-            _ => None,
-        });
-        match invoice.filter(|_| first.is_none()) {
-            Some(invoice) => self.make_receipt(coin, invoice).await?,
-            None if self.holdings.found.contains(&coin.coin) => {}
-            None => self.holdings.keep([coin]),
-        }
-        self.holdings.found.remove(&coin.coin);
-        self.holdings.history.push(WalletEvent::Received { coin, invoice: invoice.map(String::from) });
-        self.save()?;
-        first.map_or(Ok(()), |first| Err(WalletError::InvoiceTaken(first)))
-    }
+            self.refuse_if_refunded(&offer, due).await?;
+            self.keep_offer(&offer, None)?;
+            self.last_received = Some((offer.coin, None));
+            return Ok(());
+        };
 
-    /// A receipt stays in the history only until `receive` has ended, so one that is found there was interrupted.
-    async fn make_receipt(&mut self, coin: Input, invoice: &str) -> Result<(), WalletError> {
-        let invoice_key = self.key.for_invoice(invoice);
-        let name = invoice_key.public().to_string();
-        let is_receipt =
-            |event: &WalletEvent| matches!(event, WalletEvent::Sent { reference, .. } if *reference == name);
-        if self.in_doubt().is_some_and(|own| own.reference() == name.as_bytes()) {
-            self.resume().await?;
+        let mut lost = None;
+        for first in Vec::from_iter(self.received_for(invoice)) {
+            match self.client.status(first.payment).await? {
+                PaymentState::Accepted => {
+                    self.keep_offer(&offer, Some(invoice))?;
+                    return Err(WalletError::InvoiceTaken(first));
+                }
+                state if is_gone(state) => lost = Some(first),
+                _ => return Err(WalletError::MayReturn(first.payment)),
+            }
         }
         self.refuse_if_in_doubt()?;
-        if !self.history().iter().any(is_receipt) {
-            let input = self.input_of_receipt(coin, &name).await?;
-            let draft =
-                Draft::transfer(vec![input], vec![Output { owner: self.owner(), amount: input.amount }]);
-            // With the nonce, two copies of the wallet make rival payments, and not the same one.
-            let draft = Draft { reference: name.as_bytes().into(), nonce: rand::random(), ..draft };
-            self.holdings.keep([input]);
-            self.holdings.found.insert(coin.coin);
-            self.send(draft, Some(super::Cosigner::Key(&invoice_key))).await?;
+        if offer.coin.owner != self.owner() && !self.was_offered(offer.coin) {
+            self.holdings.offered.push((offer.coin, invoice.into()));
+            self.holdings.keep([offer.coin]);
         }
-        self.holdings.history.retain(|event| !is_receipt(event));
+        let receipt = self.take_invoice(invoice, &offer, due).await?;
+        self.note_received(offer.coin, Some(invoice))?;
+        if let Some(lost) = lost {
+            return Err(WalletError::Replaces(lost));
+        }
+        self.last_received = Some((offer.coin, Some(receipt)));
         Ok(())
     }
 
-    /// The coin itself, unless the wallet found it and spent it before it was told of it.
-    async fn input_of_receipt(&mut self, coin: Input, reference: &str) -> Result<Input, WalletError> {
-        let is_unspent = matches!(self.client.coin(coin).await?, CoinState::Unspent(_));
-        // No copy has taken a coin that is unspent. The feed could only show it to be a second payment, so it gets little time.
-        let search = match is_unspent {
-            true => self.catch_up(self.client.timeouts.deadline / 10).await?,
-            false => match self.search().await {
-                Err(WalletError::UnknownBalance(why)) => Search::Incomplete(why),
-                search => search?,
-            },
-        };
-        match search {
-            _ if self.holdings.receipts.contains(reference) => Err(WalletError::TakenByCopy),
-            _ if is_unspent => Ok(coin),
-            Search::Incomplete(why) => Err(WalletError::MaybeTaken(why)),
-            Search::Complete => {
-                let own = self.coins().iter().filter(|it| it.owner == self.owner());
-                own.min_by_key(|it| it.coin).copied().ok_or(WalletError::NoCoinForReceipt)
-            }
-        }
+    /// Call this if [`Wallet::receive`] has just succeeded, and that could not be reported. It can then succeed once more.
+    pub fn retract_receive(&mut self) -> Result<(), WalletError> {
+        let Some((coin, receipt)) = self.last_received.take() else { return Ok(()) };
+        let holdings = &mut self.holdings;
+        holdings
+            .history
+            .retain(|event| !matches!(event, WalletEvent::Received { coin: it, .. } if *it == coin));
+        holdings.failed_receipts.extend(receipt);
+        holdings.found.insert(coin.coin);
+        self.save()
     }
 
-    /// The coin, if it is this wallet's and of that amount, and was unspent when the wallet first saw it. Its parent comes
-    /// with it, unless its key is from [`for_invoice`](tollgate_payment::SecretKey::for_invoice), and so names the invoice.
-    async fn look_up(
-        &self,
-        id: CoinId,
-        amount: Amount,
-        invoice: Option<&str>,
-    ) -> Result<(Input, Option<Payment>), WalletError> {
+    pub(super) fn received_for(&self, invoice: &str) -> impl Iterator<Item = CoinId> {
+        self.history().iter().filter_map(move |event| match event {
+            WalletEvent::Received { coin, invoice: Some(name) } if name == invoice => Some(coin.coin),
+            _ => None,
+        })
+    }
+
+    fn refuse_unless_new(&self, offer: &Offer, invoice: Option<&str>) -> Result<(), WalletError> {
+        let (offered, parent) = (offer.coin, offer.coin.coin.payment);
+        let is_part = |coin: &Input| {
+            *coin == offered
+                || (coin.coin.payment == parent && [coin.owner, offered.owner] == [self.owner(); 2])
+        };
+        let mut is_known = offer.parent.as_ref().is_some_and(|it| self.keys().made(it))
+            || self.in_doubt().is_some_and(|own| own.id() == parent);
+        for event in self.history() {
+            match event {
+                WalletEvent::Sent { id, .. } => is_known |= *id == parent,
+                WalletEvent::Received { coin, .. } if !is_part(coin) => {}
+                WalletEvent::Received { invoice: Some(name), .. } if Some(&**name) == invoice => {
+                    return Err(WalletError::TakenBefore);
+                }
+                // An invoice counts all the coins of its payment.
+                WalletEvent::Received { coin, invoice: name } => {
+                    is_known |= *coin == offered || name.is_some() || invoice.is_some();
+                }
+            }
+        }
+        // Only the receipts of the main key can show that no copy has received a coin which was spent when first seen.
+        let is_provable = invoice.is_some() && offered.owner == self.owner();
+        let was_seen =
+            offer.is_unspent || self.holdings.found.contains(&offered.coin) || self.was_offered(offered);
+        if !is_provable && !was_seen {
+            return Err(WalletError::SpentOrMissing);
+        }
+        if is_known { Err(WalletError::NotNew) } else { Ok(()) }
+    }
+
+    fn was_offered(&self, coin: Input) -> bool {
+        self.holdings.offered.iter().any(|(it, _)| *it == coin)
+    }
+
+    fn keep_offer(&mut self, offer: &Offer, invoice: Option<&str>) -> Result<(), WalletError> {
+        self.holdings.keep(offer.is_unspent.then_some(offer.coin));
+        self.note_received(offer.coin, invoice)
+    }
+
+    fn note_received(&mut self, coin: Input, invoice: Option<&str>) -> Result<(), WalletError> {
+        self.holdings.found.remove(&coin.coin);
+        self.holdings.history.push(WalletEvent::Received { coin, invoice: invoice.map(String::from) });
+        self.save()
+    }
+
+    /// The coin, if it is of that amount, and at the main key or the invoice's.
+    async fn look_up(&self, id: CoinId, amount: Amount, invoice: Option<&str>) -> Result<Offer, WalletError> {
         let invoice_key = invoice.map(|invoice| self.key.for_invoice(invoice).public());
-        for owner in [self.owner()].into_iter().chain(invoice_key) {
-            let coin = Input { coin: id, owner, amount };
+        let owners = [self.owner()].into_iter().chain(invoice_key);
+        let (candidates, mut unspent) =
+            (Vec::from_iter(owners.map(|owner| Input { coin: id, owner, amount })), None);
+        for &coin in &candidates {
             match self.client.coin(coin).await? {
-                CoinState::Unspent(_) if owner != self.owner() => return Ok((coin, None)),
-                CoinState::Unspent(_) => {}
-                CoinState::SpentOrMissing if self.holdings.found.contains(&id) => {}
+                CoinState::Unspent(_) => unspent = Some(coin),
                 CoinState::SpentOrMissing => continue,
                 CoinState::NotFound => return Err(WalletError::NoSuchCoin),
                 CoinState::MaybeLost { .. } => return Err(WalletError::LostCoin),
             }
-            if let FoundPayment::Accepted { signed, .. } = self.client.payment(id.payment).await?
-                && signed.payment().coins().any(|made| made == coin)
-            {
-                return Ok((coin, Some(signed.into_payment())));
-            }
+            break;
         }
-        Err(WalletError::SpentOrMissing)
+        let parent = match self.client.payment(id.payment).await {
+            Ok(FoundPayment::Accepted { signed, .. }) => Some(signed.into_payment()),
+            Ok(_) => return Err(WalletError::SpentOrMissing),
+            // A token for the main key does not cover a payment to an invoice's key.
+            Err(Error::Denied(_)) if unspent.is_none_or(|coin| coin.owner != self.owner()) => None,
+            Err(error) => return Err(error.into()),
+        };
+        let made = || parent.iter().flat_map(Payment::coins);
+        let is_real = |coin: &Input| made().any(|it| it == *coin) || self.was_offered(*coin);
+        let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
+        let first_coin = made().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let paid = match &parent {
+            Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
+            _ => amount.get(),
+        };
+        Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, parent })
     }
 }

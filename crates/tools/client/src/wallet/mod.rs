@@ -6,135 +6,44 @@
 //!
 //! The nodes have no index by owner, so the wallet keeps a record of its coins, and [searches](Wallet::search) the feed
 //! for those that it lacks. An invoice is a reference in a payment to the wallet's key. The [history](Wallet::history)
-//! says which coins and invoices have been [received](Wallet::receive).
+//! says which coins and invoices have been [received](Wallet::receive). What must happen only once, in all copies of a wallet
+//! together, is decided by the ledger.
 
 mod commands;
+mod error;
 mod files;
+mod history;
 mod invoices;
+mod keys;
+mod once;
+mod receipts;
 mod refunds;
 mod search;
 mod selection;
 mod statement;
+mod trail;
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
-use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use thiserror::Error;
 use tollgate_payment::{
-    Address, Amount, CoinId, Draft, Input, InvalidPayment, Issuer, Ledger, LedgerId, MAX_INPUTS, Output,
-    Payment, PaymentId, PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
+    Address, Amount, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PublicKey,
+    RejectReason, Rejection, SecretKey, SignedPayment,
 };
 
 pub use commands::{Args, IssuerArgs, read_issuer, run};
+pub use error::WalletError;
 pub use files::{create_key, read_key, read_policy, read_text};
 pub use search::Search;
 
-use crate::{Client, Error, feed::FeedError, index::IndexError};
+use self::trail::Trail;
+use crate::{Client, Error};
 
 const KEY_FILE: &str = "key";
-
-#[derive(Debug, Error)]
-pub enum WalletError {
-    #[error("cannot use {}", .0.display())]
-    File(PathBuf, #[source] io::Error),
-    #[error("there is no wallet in {}; make one with `tollgate wallet new`", .0.display())]
-    NoWallet(PathBuf),
-    #[error("there is already a wallet in {}; for another, name its folder with --wallet", .0.display())]
-    Exists(PathBuf),
-    #[error("the wallet in {} is in use by another program", .0.display())]
-    InUse(PathBuf),
-    #[error("{needed} is needed, and the wallet holds {held}")]
-    TooLittle { needed: u128, held: u128 },
-    #[error("{needed} is needed, and the wallet knows of {held}; it could not search the feed for more")]
-    TooLittleKnown {
-        needed: u128,
-        held: u128,
-        #[source]
-        why: FeedError,
-    },
-    #[error(
-        "the balance is not known: the wallet's record is empty or out of date, and it could not search the feed"
-    )]
-    UnknownBalance(#[source] FeedError),
-    #[error(
-        "that takes more than {MAX_INPUTS} coins; gather them first, by paying a smaller amount to yourself"
-    )]
-    TooManyCoins,
-    #[error("payment {0} is in doubt; find out with `tollgate wallet resume`, and do not pay again")]
-    InDoubt(PaymentId, #[source] Option<Error>),
-    #[error("payment {0} expired: it was not made and never will be, so it is safe to pay again")]
-    Expired(PaymentId),
-    #[error(
-        "payment {0} may have been lost in a restore: it is not on the ledger and never will be, so pay again if it is still owed"
-    )]
-    Lost(PaymentId),
-    #[error(
-        "the ledger lacks the coin, and may have lost it in a restore; the payer must send the payment again"
-    )]
-    LostCoin,
-    #[error("that key is not this ledger's issuer, which is {0}")]
-    NotIssuer(PublicKey),
-    #[error("the coin is no new payment: this wallet made it, or has received it before")]
-    NotNew,
-    #[error("the coin was not paid for that invoice")]
-    OtherInvoice,
-    #[error(
-        "the invoice was already paid, with the coin {0}; this coin is kept too, so refund it, and do not deliver again"
-    )]
-    InvoiceTaken(CoinId),
-    #[error("a copy of this wallet has already taken that invoice; do not deliver again")]
-    TakenByCopy,
-    #[error(
-        "the coin is spent, and the wallet could not search the feed to see whether its invoice was taken"
-    )]
-    MaybeTaken(#[source] FeedError),
-    #[error(
-        "the wallet has spent all its coins, and needs one for the invoice's receipt; try again when it has one"
-    )]
-    NoCoinForReceipt,
-    #[error("the request is for another ledger, {0}")]
-    OtherLedger(LedgerId),
-    #[error("the request is for an amount of {0}")]
-    OtherAmount(Amount),
-    #[error("say how much to pay")]
-    NoAmount,
-    #[error("this wallet has already paid that request, with payment {0}")]
-    AlreadyPaid(PaymentId),
-    #[error(
-        "a restore has lost payment {0} of that request, but it may yet be sent again; wait until it has expired"
-    )]
-    MayReturn(PaymentId),
-    #[error("the coin is worth {paid}, and {due} is due")]
-    Underpaid { paid: Amount, due: Amount },
-    #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
-    SpentOrMissing,
-    #[error("there is no such coin, so far")]
-    NoSuchCoin,
-    #[error("the ledger has no payment with that ID from others to this wallet")]
-    NotIncome,
-    #[error("the payment has no single payer, so say to whom the refund goes")]
-    NoOnePayer,
-    #[error("{left} of that payment is left to refund")]
-    RefundTooLarge { left: u64 },
-    #[error(transparent)]
-    Index(#[from] IndexError),
-    #[error(transparent)]
-    Invalid(#[from] InvalidPayment),
-    #[error(transparent)]
-    Cluster(#[from] Error),
-}
-
-impl From<SignError> for WalletError {
-    fn from(error: SignError) -> Self {
-        match error {
-            SignError::MissingKey(issuer) => Self::NotIssuer(issuer),
-            SignError::Invalid(invalid) => Self::Invalid(invalid),
-        }
-    }
-}
+/// More would wait behind the token's rate limit, and miss their deadline.
+const LOOKUPS_AT_ONCE: usize = 1024;
 
 /// One line of a wallet's history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,15 +70,26 @@ struct Holdings {
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
-    /// How far the feed has been searched.
-    #[serde(default, with = "hex")]
-    cursor: Vec<u8>,
+    #[serde(default)]
+    trail: Trail,
+    /// The ledger's epoch when the last search began.
+    #[serde(default)]
+    epoch: u32,
     /// The coins that a search found, and that can still be received, even if the wallet has spent them.
     #[serde(default)]
     found: BTreeSet<CoinId>,
-    /// The references of the receipts that the feed has shown, whichever copy of the wallet made them.
+    /// The references of the receipts that release 1.0.0 found. Later ones are in the trail.
     #[serde(default)]
     receipts: BTreeSet<String>,
+    /// The receipts of calls that are known to have taken no invoice.
+    #[serde(default)]
+    failed_receipts: BTreeSet<PaymentId>,
+    /// The receipts of calls whose end this folder has not seen.
+    #[serde(default)]
+    interrupted_receipts: BTreeSet<PaymentId>,
+    /// The coins at invoices' keys that `receive` has begun to take, each with its invoice.
+    #[serde(default)]
+    offered: Vec<(Input, String)>,
     /// Coins that do not count until the ledger says that they are unspent.
     #[serde(default)]
     unconfirmed: Vec<Input>,
@@ -200,6 +120,8 @@ pub struct Wallet {
     path: PathBuf,
     holdings: Holdings,
     in_doubt: Option<SignedPayment>,
+    /// The coin and the receipt of the last `receive`, if it succeeded.
+    last_received: Option<(Input, Option<PaymentId>)>,
     _lock: File,
 }
 
@@ -226,7 +148,10 @@ impl Wallet {
         let mut holdings: Holdings = files::load(&path)?;
         let in_doubt = std::mem::take(&mut holdings.in_doubt);
         let in_doubt = (!in_doubt.is_empty()).then(|| SignedPayment::decode(in_doubt.into())).transpose()?;
-        Ok(Self { client, ledger, key, path, holdings, in_doubt, _lock: lock })
+        let mut wallet =
+            Self { client, ledger, key, path, holdings, in_doubt, last_received: None, _lock: lock };
+        wallet.note_interrupted_receipts();
+        Ok(wallet)
     }
 
     fn key(folder: &Path) -> Result<SecretKey, WalletError> {
@@ -314,6 +239,9 @@ impl Wallet {
         self.refuse_if_in_doubt()?;
         loop {
             let (inputs, change) = self.choose(needed).await?;
+            if self.move_to_main_key(&inputs).await? {
+                continue;
+            }
             let change = change.map(|amount| Output { owner: self.owner(), amount });
             let coins_before = self.holdings.coins.len();
             match self.send(draft(inputs, change), issuer.map(Cosigner::Issuer)).await {
@@ -355,22 +283,14 @@ impl Wallet {
         cosigner: Option<Cosigner<'_>>,
     ) -> Result<Payment, WalletError> {
         let draft = draft.expiring(self.client.expiry().await?);
-        let invoice_key = |event: &WalletEvent| match event {
-            WalletEvent::Received { coin, invoice: Some(invoice) } if draft.inputs.contains(coin) => {
-                Some(self.key.for_invoice(invoice))
-            }
-            _ => None,
-        };
-        let invoice_keys: Vec<_> = self.holdings.history.iter().filter_map(invoice_key).collect();
-        let keys: Vec<_> = [&self.key].into_iter().chain(&invoice_keys).collect();
         let signed = match cosigner {
-            Some(Cosigner::Key(key)) => draft.seal()?.sign(&self.ledger, &[&keys[..], &[key]].concat())?,
+            Some(Cosigner::Key(key)) => draft.seal()?.sign(&self.ledger, &[&self.key, key])?,
             Some(Cosigner::Issuer(issuer)) => {
                 let mut proposal = issuer.propose(self.ledger, draft.seal()?);
-                keys.iter().for_each(|key| _ = proposal.sign(key));
+                _ = proposal.sign(&self.key);
                 proposal.finish()?
             }
-            None => draft.seal()?.sign(&self.ledger, &keys)?,
+            None => draft.seal()?.sign(&self.ledger, &[&self.key])?,
         };
         self.in_doubt = Some(signed.clone());
         self.save()?;
@@ -398,7 +318,7 @@ impl Wallet {
         self.in_doubt = None;
         if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
             // It may have waited for an input that a restore has lost. If this check fails, the outcome still stands.
-            _ = self.check_coins().await;
+            _ = self.check_coins(|_| true).await;
         }
         self.save()?;
         match outcome {
@@ -414,7 +334,9 @@ impl Wallet {
         accepted.inputs().for_each(|input| self.forget(input));
         self.holdings.keep(accepted.coins().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
-        self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
+        if !self.keys().is_receipt(accepted) {
+            self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
+        }
         self.in_doubt = None;
     }
 

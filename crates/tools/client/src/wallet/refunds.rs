@@ -3,37 +3,80 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_payment::{Address, Amount, Output, Payment, PaymentId};
+use tollgate_payment::{Address, Amount, Expiry, Output, Payment, PaymentId};
 
+use super::invoices::Offer;
 use super::{Wallet, WalletError};
-use crate::FoundPayment;
-use crate::index::{Index, refund_reference};
+use crate::index::refund_reference;
+use crate::present::id_at;
+use crate::{FoundPayment, PaymentState};
 
 impl Wallet {
-    /// Pays back `amount`, or else all that has yet to be refunded. It goes to the payer, unless `to` is given.
+    /// Pays back `amount`, or else all that has yet to be refunded. It goes to the payer, unless `to` is given. It needs a
+    /// complete [search](Wallet::search).
     pub async fn refund(
         &mut self,
-        index: &Index,
         id: PaymentId,
         amount: Option<Amount>,
         to: Option<Address>,
     ) -> Result<Payment, WalletError> {
         self.refuse_if_in_doubt()?;
-        let FoundPayment::Accepted { signed, timestamp_us } = self.client.payment(id).await? else {
+        let FoundPayment::Accepted { signed, .. } = self.client.payment(id).await? else {
             return Err(WalletError::NotIncome);
         };
-        let paid = signed.payment().paid_to(self.owner());
+        let paid = self.keys().income(signed.payment());
         if paid == 0 {
             return Err(WalletError::NotIncome);
         }
         let payers = BTreeSet::from_iter(signed.payment().inputs().map(|it| it.owner));
         let only_payer = payers.first().copied().filter(|_| payers.len() == 1);
         let owner = to.map(|it| it.0).or(only_payer).ok_or(WalletError::NoOnePayer)?;
-        index.check_ledger(self.ledger.id).await?;
-        let refunded = index.refunded(Address(self.owner()), id, timestamp_us).await?;
-        let left = paid.saturating_sub(refunded.try_into().unwrap_or(u64::MAX));
-        let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
-        let amount = amount.ok_or(WalletError::RefundTooLarge { left })?;
-        self.pay(&[Output { owner, amount }], refund_reference(id).as_bytes()).await
+        let first_coin = signed.payment().coins().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let (reference, deadline) = (refund_reference(id), self.deadline());
+        loop {
+            self.catch_up().await?.require()?;
+            let left = self.left_of(id, paid).await?;
+            let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
+            let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };
+            if self.rule_out_lost_refunds().await? {
+                continue;
+            }
+            if let Some(refund) = self.pay_from_anchor(first_coin, payee, &reference, deadline).await? {
+                return Ok(refund);
+            }
+        }
+    }
+
+    /// A restore may have lost a refund that this folder never saw, and its payee can send that again. So this fails while
+    /// any lost payment can return. It says whether there was a restore to check, in which case the last search is too old.
+    async fn rule_out_lost_refunds(&mut self) -> Result<bool, WalletError> {
+        for &shard in &self.holdings.trail.ended_shards {
+            // The ledger says `maybe_lost` of every ID in the old shard's range, up to the latest expiry that it may have lost.
+            let mut second = self.client.watermark(id_at(shard)).await?.timestamp_us / 1_000_000;
+            loop {
+                let expiry = Expiry(u32::try_from(second).map_err(|_| WalletError::JustRestored)?);
+                match self.client.status(id_at(shard).with_expiry(expiry)).await? {
+                    PaymentState::MaybeLost { for_good: false } => return Err(WalletError::JustRestored),
+                    PaymentState::MaybeLost { for_good: true } => second += 1,
+                    _ => break,
+                }
+            }
+        }
+        Ok(!std::mem::take(&mut self.holdings.trail.ended_shards).is_empty())
+    }
+
+    /// By the last search.
+    pub(super) async fn refuse_if_refunded(&self, offer: &Offer, due: Amount) -> Result<(), WalletError> {
+        let left = self.left_of(offer.coin.coin.payment, offer.paid).await?;
+        if left < due.get() { Err(WalletError::Refunded { left, due }) } else { Ok(()) }
+    }
+
+    async fn left_of(&self, id: PaymentId, paid: u64) -> Result<u64, WalletError> {
+        let refunds = self.earlier(&refund_reference(id)).await?;
+        if let Some(lost) = refunds.iter().find(|it| !it.is_on_ledger) {
+            return Err(WalletError::MayReturn(lost.id));
+        }
+        let paid_back = refunds.iter().flat_map(|it| &it.outputs).filter(|it| it.owner != self.owner());
+        Ok(paid_back.fold(paid, |left, output| left.saturating_sub(output.amount.get())))
     }
 }

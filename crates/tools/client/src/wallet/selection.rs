@@ -29,6 +29,23 @@ pub(super) fn choose(coins: &[Input], needed: u128) -> Result<(Vec<Input>, Optio
     Err(WalletError::TooLittle { needed, held: total(coins) })
 }
 
+/// Like [`choose`], but `first` is spent in any case.
+pub(super) fn choose_with(
+    first: Option<Input>,
+    coins: &[Input],
+    needed: u128,
+) -> Result<(Vec<Input>, Option<Amount>), WalletError> {
+    let Some(first) = first.filter(|_| total(coins) >= needed) else { return choose(coins, needed) };
+    if value(&first) >= needed {
+        return choose(&[first], needed);
+    }
+    let others = Vec::from_iter(coins.iter().copied().filter(|coin| *coin != first));
+    match choose(&others, needed - value(&first))? {
+        (chosen, _) if chosen.len() == MAX_INPUTS => Err(WalletError::TooManyCoins),
+        (chosen, change) => Ok(([&[first], &chosen[..]].concat(), change)),
+    }
+}
+
 fn value(coin: &Input) -> u128 {
     coin.amount.get().into()
 }

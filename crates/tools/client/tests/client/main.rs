@@ -53,11 +53,15 @@ struct StubLedger {
     /// In the order of their acceptance.
     records: Vec<SignedPayment>,
     epoch: u32,
+    /// How many payments the last restore kept.
+    cut: u64,
     /// The payments that a restore has dropped.
     lost: HashSet<PaymentId>,
     unspent: HashMap<CoinId, Output>,
     /// The ledger's time, in Unix seconds.
     time: u32,
+    /// How many calls have read the feed from its beginning, in this epoch.
+    reads_from_the_beginning: usize,
     /// The URL of the leader for each first byte of an ID.
     leaders: Vec<Option<String>>,
 }
@@ -109,13 +113,13 @@ impl StubLedger {
                 cursor.places().next().map_or(origin, |&ended| FeedPlace { epoch, is_ended: false, ..ended });
             return Ok(FeedBatch::Epoch { ledger: ledger().id, places: vec![place] });
         };
-        if before.epoch < epoch && before.position > end {
+        if before.epoch < epoch && before.position > self.cut {
             return Err(FeedError::RolledBack("it was cut".into()));
         }
-        let accepted = |it: &SignedPayment| Accepted {
+        let accepted = |(timestamp, it): (u64, &SignedPayment)| Accepted {
             id: it.id(),
             serial: 0,
-            timestamp: 0,
+            timestamp,
             signed: it.bytes().clone(),
         };
         let is_ended = before.epoch < epoch;
@@ -123,7 +127,7 @@ impl StubLedger {
             if is_ended { before.watermark } else { u64::from(Expiry::after(Duration::ZERO).0) * 1_000_000 };
         Ok(FeedBatch::Stream {
             before,
-            payments: self.records[before.position as usize..].iter().map(accepted).collect(),
+            payments: (1..).zip(&self.records).skip(before.position as usize).map(accepted).collect(),
             after: vec![FeedPlace { position: end, watermark, is_ended, ..before }],
         })
     }
@@ -204,6 +208,7 @@ impl Service for StubNode {
         _: ClientId,
         request: FeedRequest,
     ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        self.ledger_state.lock().reads_from_the_beginning += usize::from(request.cursor.epoch().is_none());
         Box::pin(futures::stream::try_unfold((self, request.cursor), |(node, mut cursor)| async {
             tokio::time::sleep(Duration::from_millis(10)).await;
             let batch = node.ledger_state.lock().feed(&cursor)?;
@@ -286,6 +291,7 @@ impl StubCluster {
         let old = std::mem::take(&mut *ledger);
         (ledger.epoch, ledger.lost) =
             (old.epoch + 1, old.records[kept..].iter().map(SignedPayment::id).collect());
+        ledger.cut = kept as u64;
         old.records.into_iter().take(kept).for_each(|signed| _ = ledger.submit(signed));
     }
 

@@ -5,7 +5,7 @@ use tollgate_client::wallet::{Search, Wallet, WalletError};
 use tollgate_client::{CoinState, FoundPayment, PaymentState, SweepError};
 
 use super::*;
-use crate::wallet::wallet_with;
+use crate::wallet::{sale, wallet_with};
 
 #[tokio::test]
 async fn a_wallet_drops_the_coins_of_lost_payments_and_regains_their_inputs() {
@@ -92,4 +92,45 @@ async fn a_sweep_from_a_lost_head_says_so() {
     assert!(
         matches!(sweep(coins[0], coins[1]).await, Err(SweepError::Expired(swept)) if swept.head == coins[0])
     );
+}
+
+#[tokio::test]
+async fn the_payment_that_replaces_a_lost_one_is_not_to_be_refunded() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[1]).await;
+    let owner = wallet.owner();
+    let mut receive = async |it: Input| wallet.receive(it.coin, it.amount, Some("a"), None).await;
+    let lost = sale(&cluster, owner, "a");
+    receive(lost).await.unwrap();
+    cluster.restore(1);
+
+    let again = sale(&cluster, owner, "a");
+    assert!(matches!(receive(again).await, Err(WalletError::MayReturn(_))));
+    assert!(matches!(receive(lost).await, Err(WalletError::LostCoin)));
+    cluster.0.lock().time = 1001;
+    assert!(receive(again).await.unwrap_err().to_string().contains("do not refund it"));
+    let third = sale(&cluster, owner, "a");
+    assert!(matches!(receive(third).await, Err(WalletError::InvoiceTaken(first)) if first == again.coin));
+}
+
+#[tokio::test]
+async fn a_search_that_had_not_passed_the_cut_goes_on_into_the_next_epoch() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    wallet.search().await.unwrap();
+    cluster.give(wallet.owner(), &[7]);
+    cluster.restore(2);
+    assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 107));
+    assert_eq!(cluster.0.lock().reads_from_the_beginning, 0);
+}
+
+#[tokio::test]
+async fn a_sweep_blames_a_receipt_that_is_lost_for_good() {
+    let cluster = StubCluster::default();
+    let ([head, receipt], keys) = ([(); 2].map(|()| sale(&cluster, key(1).public(), "")), [key(1)]);
+    cluster.restore(2);
+    cluster.0.lock().time = 1001;
+    let client = client(&[cluster.healthy().await]);
+    let outcome = client.sweep(head, Expiry(1000), stream::iter([receipt]), &keys, |_| {}).await;
+    assert!(matches!(outcome, Err(SweepError::Stopped(_, Error::Rejected(why))) if why.input == Some(1)));
 }

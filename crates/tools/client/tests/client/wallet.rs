@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use tempfile::TempDir;
-use tollgate_client::wallet::{Wallet, WalletError};
+use tollgate_client::wallet::{Search, Wallet, WalletError};
 
 use super::*;
 
@@ -130,4 +130,75 @@ async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
     assert!(matches!(second, Err(WalletError::InUse(_))));
     assert!(Wallet::create(folder.path()).is_err());
     assert_eq!(Wallet::address(folder.path()).unwrap().0, wallet.owner());
+}
+
+pub fn copy_of(folder: &TempDir) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    copy
+}
+
+/// A customer's payment of 100.
+pub fn sale(cluster: &StubCluster, shop: PublicKey, invoice: &str) -> Input {
+    let draft = Draft::transfer(cluster.give(key(5).public(), &[100]), vec![output(shop, 100)]);
+    let sale = Draft { reference: invoice.into(), ..draft }.expiring(Expiry(1000)).seal().unwrap();
+    let time = std::mem::take(&mut cluster.0.lock().time);
+    assert_eq!(cluster.0.lock().submit(sale.sign(&ledger(), &[&key(5)]).unwrap()), Verdict::Accepted);
+    cluster.0.lock().time = time;
+    sale.spend(0)
+}
+
+#[tokio::test]
+async fn a_backup_that_has_a_receipt_in_doubt_does_not_take_its_invoice_again() {
+    for arrives in [true, false] {
+        let cluster = StubCluster::default();
+        let (folder, wallet) = wallet_with(&cluster, &[1]).await;
+        let coin = sale(&cluster, wallet.owner(), "a");
+        drop(wallet);
+        let receive = async |folder: &TempDir, client: Client| {
+            Wallet::open(folder.path(), client).await?.receive(coin.coin, coin.amount, Some("a"), None).await
+        };
+
+        // The node falls silent once the receipt is sent. The folder is copied then, and again when the call has failed.
+        let (folder, during) = (Arc::new(folder), Arc::new(Mutex::new(None)));
+        let (watched, copied) = (folder.clone(), during.clone());
+        let silent = cluster.endpoint(move |_| {
+            let record = fs::read_to_string(watched.path().join(format!("{}.json", ledger().id))).unwrap();
+            if record.contains(r#""in_doubt": """#) && copied.lock().is_none() {
+                return StubAction::Answer;
+            }
+            copied.lock().get_or_insert_with(|| copy_of(&watched));
+            if arrives { StubAction::ActSilently } else { StubAction::Ignore }
+        });
+        let in_trouble = client(&[silent.await]).with_deadline(3 * PATIENCE);
+        while during.lock().is_none() {
+            receive(&folder, in_trouble.clone()).await.unwrap_err();
+        }
+        let (during, after) = (copy_of(during.lock().as_ref().unwrap()), copy_of(&folder));
+
+        let healthy = client(&[cluster.healthy().await]);
+        if arrives {
+            let killed = receive(&copy_of(&during), healthy.clone()).await.unwrap_err();
+            assert!(
+                killed.to_string().contains("the invoice is paid, and was taken by a call that was killed")
+            );
+        }
+        receive(&folder, healthy.clone()).await.unwrap();
+        for backup in [during, after] {
+            assert!(matches!(receive(&backup, healthy.clone()).await, Err(WalletError::TakenByCopy)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_complete_search_needs_no_look_up_for_each_coin() {
+    let cluster = StubCluster::default();
+    let folder = TempDir::new().unwrap();
+    cluster.give(Wallet::create(folder.path()).unwrap().0, &[1; 2000]);
+    let (endpoint, node) = cluster.node(|_| StubAction::Answer).await;
+    let mut wallet = Wallet::open(folder.path(), client(&[endpoint])).await.unwrap();
+    assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 2000));
+    assert!(node.batch_sizes.lock().iter().sum::<usize>() < 2000);
 }

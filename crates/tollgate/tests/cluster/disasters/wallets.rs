@@ -1,0 +1,93 @@
+//! Wallets on a ledger that is restored without its last payments.
+
+mod seeded;
+
+use std::fs;
+
+use tollgate_client::PaymentState;
+use tollgate_payment::PaymentId;
+
+use super::*;
+use crate::wallet::{WalletCli, told};
+
+/// From now on, the ledger's payments are only on the node's disk.
+async fn stop_archiving(cluster: &mut TestCluster) {
+    wait_until_archived(&cluster.local.archive_dirs()).await;
+    cluster.local.node_mut(0).set("archive_interval_s", 3600);
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+}
+
+/// Restores the ledger from its archive, and moves the wallets to the new cluster's folder. The archive stays in the old one's.
+async fn lose_the_disk(old: &mut TestCluster, wallets: &[&str]) -> TestCluster {
+    old.local.node_mut(0).kill();
+    let plan = Plan::make(old.local.dir(), "--retire");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    for name in wallets {
+        fs::rename(old.local.dir().join(name), new.local.dir().join(name)).unwrap();
+    }
+    new
+}
+
+#[tokio::test]
+async fn no_copy_makes_a_refund_again_while_a_lost_one_can_return() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
+    let refund = format!("refund {}", &bob.pay(&shop.address("address"), 250)[0][..64]);
+    shop.copy("backup", "");
+    stop_archiving(&mut old).await;
+    let shop = WalletCli { cluster: &old, name: "shop" };
+    let id = shop.run(&refund)["id"].as_str().unwrap().to_owned();
+    let saved = hex::decode(shop.run(&format!("lookup {id} --full"))["encoded"].as_str().unwrap()).unwrap();
+
+    let new = lose_the_disk(&mut old, &["shop", "backup"]).await;
+    let [shop, backup] = ["shop", "backup"].map(|name| WalletCli { cluster: &new, name });
+    shop.refuses(&refund, "it may yet be sent again");
+    backup.refuses(&refund, "could yet be sent again");
+    let statuses = || [0, 1].map(|line| shop.run("history")["history"][line]["status"].clone());
+    assert_eq!(statuses(), ["accepted", "maybe_lost"]);
+
+    new.via(0).submit_bytes(saved.into()).await.unwrap();
+    assert_eq!(statuses(), ["accepted"; 2]);
+    for copy in [&shop, &backup] {
+        copy.refuses(&refund, "0 of that payment is left");
+    }
+}
+
+#[tokio::test]
+async fn a_refund_that_is_lost_for_good_is_made_again() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
+    let (address, soon) = (shop.address("new"), "--expire-after 20");
+    bob.run("new");
+    bob.run(&format!("mint 250 {soon}"));
+    let sale = told(&bob.run(&format!("pay {address} 250 {soon}"))["coins"][0]);
+    let refund = format!("refund {} {soon}", &sale[..64]);
+    stop_archiving(&mut old).await;
+    let lost = WalletCli { cluster: &old, name: "shop" }.run(&refund);
+    let lost: PaymentId = lost["id"].as_str().unwrap().parse().unwrap();
+
+    let new = lose_the_disk(&mut old, &["shop", "bob"]).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &new, name });
+    eventually("the refund", async || shop.command(&refund).output().unwrap().status.success().then_some(()))
+        .await;
+    assert_eq!(new.via(0).status(lost).await.unwrap(), PaymentState::MaybeLost { for_good: true });
+    assert_eq!(bob.run("balance")["balance"], "250");
+}
+
+#[tokio::test]
+async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
+    let receive = format!("receive {} --invoice a", bob.pay(&shop.address("address --invoice a"), 250)[0]);
+    shop.copy("backup", "");
+    stop_archiving(&mut old).await;
+    WalletCli { cluster: &old, name: "shop" }.run(&receive);
+
+    let new = lose_the_disk(&mut old, &["backup"]).await;
+    let again =
+        WalletCli { cluster: &new, name: "backup" }.command(&format!("{receive} --deadline 90")).output();
+    tollgate_known_bug::known_bug("restore-forgets-a-receipt", "taken twice", || {
+        assert!(!again.unwrap().status.success(), "the invoice was taken twice");
+    });
+}

@@ -1,0 +1,133 @@
+//! Why a wallet refuses or fails.
+
+use std::io;
+use std::path::PathBuf;
+
+use thiserror::Error;
+use tollgate_payment::{
+    Amount, CoinId, InvalidPayment, LedgerId, MAX_INPUTS, PaymentId, PublicKey, SignError,
+};
+
+use crate::{Error, feed::FeedError};
+
+#[derive(Debug, Error)]
+pub enum WalletError {
+    #[error("cannot use {}", .0.display())]
+    File(PathBuf, #[source] io::Error),
+    #[error("there is no wallet in {}; make one with `tollgate wallet new`", .0.display())]
+    NoWallet(PathBuf),
+    #[error("there is already a wallet in {}; for another, name its folder with --wallet", .0.display())]
+    Exists(PathBuf),
+    #[error("the wallet in {} is in use by another program", .0.display())]
+    InUse(PathBuf),
+    #[error("{needed} is needed, and the wallet holds {held}")]
+    TooLittle { needed: u128, held: u128 },
+    #[error("{needed} is needed, and the wallet knows of {held}; it could not search the feed for more")]
+    TooLittleKnown {
+        needed: u128,
+        held: u128,
+        #[source]
+        why: FeedError,
+    },
+    #[error(
+        "the balance is not known: the wallet's record is empty or out of date, and it could not search the feed"
+    )]
+    UnknownBalance(#[source] FeedError),
+    #[error(
+        "that takes more than {MAX_INPUTS} coins; gather them first, by paying a smaller amount to yourself"
+    )]
+    TooManyCoins,
+    #[error("payment {0} is in doubt; find out with `tollgate wallet resume`, and do not pay again")]
+    InDoubt(PaymentId, #[source] Option<Error>),
+    #[error("payment {0} expired: it was not made and never will be, so it is safe to pay again")]
+    Expired(PaymentId),
+    #[error(
+        "payment {0} may have been lost in a restore: it is not on the ledger and never will be, so pay again if it is still owed"
+    )]
+    Lost(PaymentId),
+    #[error(
+        "the ledger lacks the coin, and may have lost it in a restore; the payer must send the payment again"
+    )]
+    LostCoin,
+    #[error("that key is not this ledger's issuer, which is {0}")]
+    NotIssuer(PublicKey),
+    #[error("the coin is no new payment: this wallet made it, or has received it before")]
+    NotNew,
+    #[error("the coin was not paid for that invoice")]
+    OtherInvoice,
+    #[error(
+        "the invoice was already paid, with the coin {0}; this coin is kept too, so refund it, and do not deliver again"
+    )]
+    InvoiceTaken(CoinId),
+    #[error("a copy of this wallet has already taken that invoice; do not deliver again")]
+    TakenByCopy,
+    #[error(
+        "the coin is no new payment: the invoice is paid, and this wallet has taken the coin before; deliver only if your own records show that you have not"
+    )]
+    TakenBefore,
+    #[error(
+        "the invoice is paid, and was taken by a call that was killed, or during which this folder was copied; deliver only if your own records show that you have not"
+    )]
+    Interrupted,
+    #[error(
+        "the invoice was taken with the coin {0}, which a restore has lost; this coin is kept in its place, so do not refund it, and do not deliver again"
+    )]
+    Replaces(CoinId),
+    #[error("refunds have left {left} of that payment, and {due} is due")]
+    Refunded { left: u64, due: Amount },
+    #[error(
+        "it is not known what copies of this wallet have spent, refunded or taken, since it could not search the feed to the present"
+    )]
+    NotKnown(#[source] FeedError),
+    #[error(
+        "the wallet's payment to itself is in doubt; nothing was paid to others or taken, so repeat the command"
+    )]
+    ReceiptInDoubt(#[source] Option<Error>),
+    #[error(
+        "another user of this key keeps spending its coins first; nothing was paid or taken, so repeat the command"
+    )]
+    Busy,
+    #[error(
+        "a restore may have lost a refund of that payment, which could yet be sent again; try again once the lost payments have expired, usually five minutes after they were made"
+    )]
+    JustRestored,
+    #[error(
+        "the wallet has spent all its coins, and needs one for the invoice's receipt; try again when it has one"
+    )]
+    NoCoinForReceipt,
+    #[error("the request is for another ledger, {0}")]
+    OtherLedger(LedgerId),
+    #[error("the request is for an amount of {0}")]
+    OtherAmount(Amount),
+    #[error("say how much to pay")]
+    NoAmount,
+    #[error("this wallet has already paid that request, with payment {0}")]
+    AlreadyPaid(PaymentId),
+    #[error("a restore has lost payment {0}, but it may yet be sent again; wait until it has expired")]
+    MayReturn(PaymentId),
+    #[error("the coin is worth {paid}, and {due} is due")]
+    Underpaid { paid: Amount, due: Amount },
+    #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
+    SpentOrMissing,
+    #[error("there is no such coin, so far")]
+    NoSuchCoin,
+    #[error("the ledger has no payment with that ID from others to this wallet")]
+    NotIncome,
+    #[error("the payment has no single payer, so say to whom the refund goes")]
+    NoOnePayer,
+    #[error("{left} of that payment is left to refund")]
+    RefundTooLarge { left: u64 },
+    #[error(transparent)]
+    Invalid(#[from] InvalidPayment),
+    #[error(transparent)]
+    Cluster(#[from] Error),
+}
+
+impl From<SignError> for WalletError {
+    fn from(error: SignError) -> Self {
+        match error {
+            SignError::MissingKey(issuer) => Self::NotIssuer(issuer),
+            SignError::Invalid(invalid) => Self::Invalid(invalid),
+        }
+    }
+}

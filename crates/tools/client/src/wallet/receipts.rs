@@ -1,0 +1,139 @@
+//! Recording on the ledger that an invoice is taken, since a folder cannot tell that it is a copy or an old backup.
+//!
+//! The record is a *receipt*: a payment from the wallet to itself, whose reference is the invoice's public key, which only
+//! the wallet can derive. A call takes an invoice only if a receipt that it has itself signed is accepted, and every earlier
+//! one is known to be of a call that failed. So each success leaves a receipt that no folder knows to have failed, and
+//! there is no second.
+
+use std::collections::HashMap;
+
+use tollgate_payment::{Amount, Draft, Input, InvalidPayment, Output, PaymentId, SecretKey};
+
+use super::invoices::Offer;
+use super::once::unless_beaten;
+use super::{Cosigner, Search, Wallet, WalletError, WalletEvent, selection};
+
+impl Wallet {
+    /// Takes the invoice, if the offer's refunds leave at least `due`. Returns the receipt's ID.
+    pub(super) async fn take_invoice(
+        &mut self,
+        invoice: &str,
+        offer: &Offer,
+        due: Amount,
+    ) -> Result<PaymentId, WalletError> {
+        let (key, deadline) = (self.key.for_invoice(invoice), self.deadline());
+        loop {
+            let search = self.catch_up().await?;
+            self.refuse_if_taken(invoice, &key.public().to_string()).await?;
+            search.require()?;
+            self.refuse_if_refunded(offer, due).await?;
+
+            let inputs = self.inputs_of_receipt(invoice, offer);
+            if inputs.is_empty() {
+                let any = *self.coins().first().ok_or(WalletError::NoCoinForReceipt)?;
+                self.move_to_main_key(&[any]).await?;
+                continue;
+            }
+            let has_anchor = inputs.iter().any(|it| it.owner == self.owner());
+            let first_coin = self.holdings.trail.first_coin(invoice);
+            let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await, deadline)? else {
+                continue;
+            };
+            // An invoice that was paid only at its own key may have had no anchor, or may have got another meanwhile.
+            if has_anchor && (first_coin.is_some() || self.is_unpaid_at_main_key(invoice).await) {
+                return Ok(receipt);
+            }
+            self.holdings.failed_receipts.insert(receipt);
+            self.save()?;
+        }
+    }
+
+    /// They make it a rival of the invoice's other receipts, and of the offer's refunds.
+    fn inputs_of_receipt(&self, invoice: &str, offer: &Offer) -> Vec<Input> {
+        let trail = &self.holdings.trail;
+        let mut inputs = Vec::from_iter(self.coins().contains(&offer.coin).then_some(offer.coin));
+        for preferred in [trail.first_coin(invoice), offer.first_coin] {
+            inputs.extend(trail.anchor(preferred).filter(|anchor| !inputs.contains(anchor)));
+        }
+        inputs
+    }
+
+    async fn is_unpaid_at_main_key(&mut self, invoice: &str) -> bool {
+        matches!(self.catch_up().await, Ok(Search::Complete))
+            && self.holdings.trail.first_coin(invoice).is_none()
+    }
+
+    /// A receipt that a restore has lost still shows that the invoice was taken.
+    async fn refuse_if_taken(&self, invoice: &str, reference: &str) -> Result<(), WalletError> {
+        let holdings = &self.holdings;
+        let mut receipts = Vec::from_iter(holdings.trail.sent(reference).map(|(id, _)| *id));
+        // The history says so already, and this receipt only stands in for the lost ones.
+        let is_replacement = self.received_for(invoice).next().is_some();
+        if is_replacement {
+            receipts =
+                self.earlier(reference).await?.iter().filter(|it| it.is_on_ledger).map(|it| it.id).collect();
+        }
+        receipts.retain(|id| !holdings.failed_receipts.contains(id));
+        if !receipts.is_empty() && receipts.iter().all(|id| holdings.interrupted_receipts.contains(id)) {
+            return Err(WalletError::Interrupted);
+        }
+        if !receipts.is_empty() || (holdings.receipts.contains(reference) && !is_replacement) {
+            return Err(WalletError::TakenByCopy);
+        }
+        Ok(())
+    }
+
+    /// Moves those of the coins that are at invoices' keys, and says whether there were any.
+    pub(super) async fn move_to_main_key(&mut self, coins: &[Input]) -> Result<bool, WalletError> {
+        let with_key = |event: &WalletEvent| match event {
+            WalletEvent::Received { coin, invoice: Some(invoice) } => Some((*coin, invoice.clone())),
+            _ => None,
+        };
+        let known = self.history().iter().filter_map(with_key).chain(self.holdings.offered.clone());
+        let elsewhere = HashMap::<_, _>::from_iter(
+            known.filter(|(it, _)| it.owner != self.owner() && coins.contains(it)),
+        );
+        for (coin, invoice) in &elsewhere {
+            match self.send_receipt(&self.key.for_invoice(invoice), vec![*coin]).await {
+                // This is no call of `receive`, so it must not take an invoice that is still open.
+                Ok(receipt) => _ = self.holdings.failed_receipts.insert(receipt),
+                Err(WalletError::Cluster(_)) if !self.coins().contains(coin) => {}
+                Err(error) => return Err(error),
+            }
+            self.save()?;
+        }
+        Ok(!elsewhere.is_empty())
+    }
+
+    /// A receipt moves no money, so it is left out of the history, and does not hold up the wallet while it is in doubt.
+    async fn send_receipt(&mut self, key: &SecretKey, inputs: Vec<Input>) -> Result<PaymentId, WalletError> {
+        let total = u64::try_from(selection::total(&inputs)).ok().and_then(Amount::new);
+        let output = Output { owner: self.owner(), amount: total.ok_or(InvalidPayment::Overflow)? };
+        let draft =
+            Draft { reference: key.public().to_string().into(), ..Draft::transfer(inputs, vec![output]) };
+        match self.send(draft, Some(Cosigner::Key(key))).await {
+            Err(WalletError::InDoubt(id, why)) => {
+                self.holdings.failed_receipts.insert(id);
+                self.set_aside_doubt();
+                self.save()?;
+                Err(WalletError::ReceiptInDoubt(why))
+            }
+            outcome => outcome.map(|receipt| receipt.id()),
+        }
+    }
+
+    /// Call it when the wallet is opened. A receipt that is then in doubt is of a call that was killed, or that was still
+    /// running when the folder was copied.
+    pub(super) fn note_interrupted_receipts(&mut self) {
+        if let Some(receipt) = self.in_doubt().filter(|it| self.keys().is_receipt(it)).map(|it| it.id()) {
+            self.holdings.interrupted_receipts.insert(receipt);
+            self.set_aside_doubt();
+        }
+    }
+
+    fn set_aside_doubt(&mut self) {
+        if let Some(signed) = self.in_doubt.take() {
+            self.holdings.unconfirmed.extend(signed.payment().coins());
+        }
+    }
+}
