@@ -87,6 +87,7 @@
 - [Whose certificate is it?](node-certificates.md)
 - [Splitting the node into parts](node-parts.md)
 - [Offers: three hops in place of four](offers.md)
+- [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
 - [Six nodes on one machine](one-machine.md)
 - [One way to commit: with witnesses](one-way.md)
 - [Forming, watching and changing witnesses](operating-witnesses.md)

@@ -11,6 +11,9 @@
 - [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
+- [A payer's backup paid a request again](backup-paid-a-request-again.md)
+- [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
+- [A backup with a receipt in doubt took its invoice again](backup-with-a-receipt-in-doubt.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
 - [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
@@ -48,6 +51,7 @@
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
+- [`wallet balance` said 0 for a busy key that had a million](false-balance-of-a-busy-key.md)
 - [Late answers made a replica say that it is current](false-current.md)
 - [After a power cut, `feed --cursor` had skipped payments for good](feed-cursor-outruns-its-output.md)
 - [`feed --since now --cursor` skipped payments after a stop in its first second](feed-cursor-saved-late.md)
@@ -55,6 +59,7 @@
 - [`feed --until now` left out acked payments if its clock was slow](feed-until-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A reverted leader could lead an old disk past its fence](fence-without-a-hash.md)
+- [Over HTTP, `fields` checked amounts before earlier rules](fields-broke-the-order-of-rules.md)
 - [Three cluster tests failed by chance after the rewrite for speed](flakes-after-the-rewrite.md)
 - [Five tests could fail by chance](flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
@@ -67,6 +72,7 @@
 - [A fork in place of one store was believed, and its files were copied into the true store](fork-of-one-store.md)
 - [Nodes panicked when two histories of a shard met](fork-panics.md)
 - [A node on a fork of the archive called acked payments expired](forked-archive.md)
+- [A forked Python child hung for good](forked-python-child-hung.md)
 - [A losing fork's payments counted in shards that the true history had split off](forked-rows-in-a-split-shard.md)
 - [Empty disks founded the same ledger again from a read-only folder](founder-starts-twice.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
@@ -96,6 +102,7 @@
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
 - [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
+- [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
@@ -116,6 +123,7 @@
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
+- [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
 - [A payment that its home had lost was acked again, and did not exist](lost-payment-is-acked-again.md)
 - [A request that was lost just after its shard had been slow was never sent again](lost-request-taken-for-queued.md)
@@ -159,6 +167,7 @@
 - [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](overwritten-in-an-outage.md)
 - [An election that overwrites an entry stops a shard while one store is down](overwritten-with-a-store-down.md)
+- [A wallet took its own change, or its own receipt, for a payment](own-change-settled-an-invoice.md)
 - [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
 - [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
@@ -172,7 +181,11 @@
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
+- [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
+- [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
+- [`receive` took a payment that the wallet had refunded](refunded-payment-settled-an-invoice.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
@@ -224,6 +237,7 @@
 - [Salvage without witnesses dropped acks that every disk held](salvage-without-witnesses-drops-acks.md)
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
 - [The way back from a copy that was named the archive left out its sealed IDs](seals-in-a-named-copy.md)
+- [On a restored or upgraded ledger, a wallet's long search never ended](search-began-again-for-ever.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
@@ -261,6 +275,7 @@
 - [The status of an acked payment was refused during an election, or as `overloaded`](statuses-refused.md)
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
+- [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)
@@ -278,6 +293,8 @@
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
 - [Two equal payments had one ID, and the payee was paid once](two-equal-payments-had-one-id.md)
 - [In a group of four, one old disk could give a term two leaders](two-of-four.md)
+- [Two refunds at once exceeded their payment](two-refunds-at-once.md)
+- [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
@@ -301,6 +318,7 @@
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
+- [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
