@@ -62,14 +62,19 @@ impl Postgres {
 
     /// `kill -9` of the server and its children.
     pub fn kill(&mut self) {
-        let Some(mut process) = self.process.take() else { return };
+        self.signal(Signal::KILL);
+        self.process.take().into_iter().for_each(|mut it| _ = it.wait());
+    }
+
+    /// To the server and its children.
+    pub fn signal(&self, signal: Signal) {
+        let Some(process) = &self.process else { return };
         // While it is stopped, it neither starts children nor reaps them, so their IDs stay theirs.
-        _ = kill_process(Pid::from_child(&process), Signal::STOP);
+        _ = kill_process(Pid::from_child(process), Signal::STOP);
         for child in crate::children(process.id()).into_iter().filter_map(|it| Pid::from_raw(it as i32)) {
-            _ = kill_process(child, Signal::KILL);
+            _ = kill_process(child, signal);
         }
-        _ = process.kill();
-        _ = process.wait();
+        _ = kill_process(Pid::from_child(process), signal);
     }
 
     /// Since its last start, with its children's.
@@ -112,6 +117,9 @@ impl Postgres {
 impl Drop for Postgres {
     /// An immediate shutdown, which unlike a kill frees the shared memory.
     fn drop(&mut self) {
+        if self.process.as_mut().is_some_and(|it| matches!(it.try_wait(), Ok(None))) {
+            self.signal(Signal::CONT);
+        }
         if let Some(process) = &mut self.process
             && matches!(process.try_wait(), Ok(None))
         {

@@ -1,13 +1,18 @@
 //! The index's tables against a model of the ledger, with payments that come in any order, come twice, and are rewound.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::time::timeout;
 use tollgate_client::feed::{Accepted, FeedCursor};
 use tollgate_index_rig::Postgres;
 use tollgate_index_store::{
-    Appended, Database, Event, Layout, Page, Position, Posting, Rewind, Totals, complete_time, reader_range,
+    Appended, Database, Event, Layout, Misfit, Page, Position, Posting, Rewind, Totals, complete_time,
+    reader_range,
 };
 use tollgate_payment::{
     Amount, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
@@ -17,6 +22,7 @@ const OWNERS: u8 = 10;
 const READERS: u32 = 3;
 /// So that a row of the inbox spans several payments.
 const TICK_US: u64 = 40_000;
+const PATIENCE: Duration = Duration::from_secs(120);
 
 fn output(owner: u8, amount: u64) -> Output {
     Output { owner: PublicKey([owner + 2; 32]), amount: Amount::new(amount).unwrap() }
@@ -152,6 +158,59 @@ async fn sqlite_agrees_with_the_model() {
 async fn postgres_agrees_with_the_model() {
     let server = Postgres::new(&["fsync=off"]).await.unwrap();
     agrees_with_the_model(&server.url(), 4).await;
+}
+
+fn database_at(url: &str) -> Database {
+    Database::new(url, Layout { number: 0, databases: 1 }).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_that_falls_silent_amid_a_write_loses_its_locks() {
+    let (server, folder) = (Postgres::new(&["fsync=off"]).await.unwrap(), tempfile::tempdir().unwrap());
+    let (url, database) = (server.url(), database_at(&server.url()));
+    database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), 1, 0, 0).await.unwrap();
+    let (head, real) = url.split_once("host=").unwrap();
+    let (proxy, real) =
+        (UnixListener::bind(folder.path().join(".s.PGSQL.5432")).unwrap(), format!("{real}/.s.PGSQL.5432"));
+    let (silent, mut silences) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = proxy.accept().await {
+            let (mut far, silent) = (UnixStream::connect(&real).await.unwrap(), silent.clone());
+            tokio::spawn(async move {
+                let ((requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
+                let mut requests = requests.take(100_000);
+                tokio::select! { _ = copy(&mut requests, &mut to_far) => {}, _ = copy(&mut answers, &mut to_near) => {} }
+                if requests.limit() == 0 {
+                    _ = silent.send((near, far));
+                }
+            });
+        }
+    });
+    let (cut_off, cursor) =
+        (database_at(&format!("{head}host={}", folder.path().display())), database.cursor(0).await.unwrap());
+    let posting = Posting::all_of(&accept(Draft::mint(rand::random(), vec![output(0, 1)]), 1)).remove(0);
+    let _still_open = tokio::select! {
+        sockets = silences.recv() => sockets,
+        ended = cut_off.append(0, (&cursor, &cursor), vec![posting; 5_000], 0) => panic!("{ended:?}"),
+    };
+    timeout(PATIENCE, database.rewind(Rewind::Readers(2))).await.expect("it still holds its locks").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_schemas_of_one_database_are_made_at_once() {
+    let server = Postgres::new(&["fsync=off"]).await.unwrap();
+    server.run("CREATE SCHEMA a; CREATE SCHEMA b").unwrap();
+    let [a, b] = ["a", "b"].map(|it| database_at(&format!("{}&options=-csearch_path%3D{it}", server.url())));
+    let _first = a.create().await.unwrap().unwrap();
+    assert!(timeout(PATIENCE, b.create()).await.expect("it waits for the first").unwrap().is_some());
+}
+
+/// Through a pooler of transactions, two sessions have the same backend.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pooler_of_transactions_is_refused() {
+    let server = Postgres::new(&["fsync=off", "search_path=public,pg_catalog"]).await.unwrap();
+    server.run("CREATE FUNCTION pg_backend_pid() RETURNS int AS 'SELECT 1' LANGUAGE sql").unwrap();
+    assert!(database_at(&server.url()).state().await.unwrap_err().is::<Misfit>());
 }
 
 /// If this fails, raise the tables' format, and migrate the old ones.

@@ -90,7 +90,7 @@ impl Database {
 
     /// `None` if it has its tables already.
     pub async fn create(&self) -> Result<Option<Creation<'_>>> {
-        let mut transaction = self.pool.begin(Access::Exclusive).await?;
+        let mut transaction = self.pool.begin(Access::Create).await?;
         if transaction.has_table("state").await? {
             return transaction.commit().await.map(|()| None);
         }

@@ -50,7 +50,6 @@ impl Database {
     ) -> Result<Appended> {
         let (mut transaction, state) = self.begin(Access::Write).await?;
         let epoch = to.epoch().unwrap_or(state.epoch);
-        ensure!(to.ledger().is_none_or(|it| it == state.ledger), "it is the index of another ledger");
         ensure!(
             epoch >= state.epoch || to.places().all(|place| place.watermark <= state.cut_us),
             "the endpoints are those of a cluster that has since been restored"

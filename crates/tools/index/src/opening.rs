@@ -1,17 +1,33 @@
 //! Making the databases ready at a start, perhaps from an export.
 
+use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 use tollgate_archive::EpochCut;
+use tollgate_client::Client;
 use tollgate_export::{Limits, Source, Unspent, show_time};
 use tollgate_index_store::{Creation, Layout, Misfit, Rewind, State};
 use tollgate_topology::FineRange;
 
-use crate::{Index, name};
+use crate::{ASK_WITHIN, Index, name};
 
 const COINS_AT_ONCE: usize = 200_000;
+/// A database that takes longer to open, or to take a reader's write, is set apart.
+const DATABASE_WITHIN: Duration = Duration::from_secs(10);
+
+/// The context of an error that concerns only the database with this number.
+#[derive(Debug)]
+pub(crate) struct Unusable(pub usize);
+
+impl fmt::Display for Unusable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "cannot use {}", name(self.0))
+    }
+}
 
 pub struct Export {
     pub source: Source,
@@ -25,15 +41,11 @@ pub(crate) async fn prepare(
     export: Option<impl AsyncFnOnce() -> Result<Export>>,
 ) -> Result<()> {
     let (mut empty, mut faults) = (Vec::new(), Vec::new());
-    for (number, found) in join_all(index.databases.iter().map(|it| it.state())).await.into_iter().enumerate()
-    {
-        match found.with_context(|| format!("cannot use {}", name(number))) {
-            Ok(None) => empty.push(number),
-            Ok(Some(state)) => {
-                check_ledger(index, &state).with_context(|| format!("cannot use {}", name(number)))?;
-                index.databases[number].upgrade().await?;
-                index.databases[number].rewind(Rewind::Readers(index.readers)).await?;
-            }
+    let looks = join_all((0..index.databases.len()).map(|it| has_tables(index, it))).await;
+    for (number, found) in looks.into_iter().enumerate() {
+        match found {
+            Ok(false) => empty.push(number),
+            Ok(true) => {}
             Err(error) if error.is::<Misfit>() || faults.len() + 1 == index.databases.len() => {
                 return Err(error);
             }
@@ -45,8 +57,43 @@ pub(crate) async fn prepare(
         Some(export) if !empty.is_empty() => {
             load(index, &empty, export().await?).await.context("cannot start from the export")
         }
-        _ => try_join_all(empty.iter().map(|it| open(index, *it))).await.map(drop),
+        _ => {
+            // The readers try again, and say what is wrong.
+            let mut errors = Vec::from_iter(
+                join_all(empty.iter().map(|it| open(index, *it))).await.into_iter().filter_map(Result::err),
+            );
+            let is_any_usable = faults.len() + errors.len() < index.databases.len();
+            errors.pop().filter(|_| !is_any_usable).map_or(Ok(()), Err)
+        }
     }
+}
+
+/// If so, it is divided among this index's readers.
+async fn has_tables(index: &Index, number: usize) -> Result<bool> {
+    let database = &index.databases[number];
+    let Some(state) = within_time(number, database.state()).await? else { return Ok(false) };
+    check_ledger(index, &state).context(Unusable(number))?;
+    within_time(number, database.upgrade()).await?;
+    if state.readers != index.readers {
+        database.rewind(Rewind::Readers(index.readers)).await.context(Unusable(number))?;
+    }
+    Ok(true)
+}
+
+pub(crate) async fn within_time<T>(database: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(DATABASE_WITHIN, work)
+        .await
+        .ok()
+        .context("it does not answer")
+        .flatten()
+        .context(Unusable(database))
+}
+
+/// Asks anew whether the endpoints are those of the index's ledger.
+pub(crate) async fn check_cluster(index: &Index) -> Result<()> {
+    let ledger = Client::new(index.endpoints.clone())?.with_deadline(ASK_WITHIN).ledger().await?.id;
+    ensure!(ledger == index.ledger, Misfit(format!("the cluster now has another ledger, {ledger}")));
+    Ok(())
 }
 
 /// Makes the tables of a database that has none, such as one that has come back with an empty disk.
@@ -76,7 +123,7 @@ pub(crate) fn check_ledger(index: &Index, state: &State) -> Result<()> {
 }
 
 async fn load(index: &Index, empty: &[usize], Export { source, scratch }: Export) -> Result<()> {
-    ensure!(source.ledger() == index.ledger, "the archive is another ledger's");
+    ensure!(source.signing_ledger(u64::MAX) == index.ledger, "the archive is another ledger's");
     let mut creations = Vec::from_iter(index.databases.iter().map(|_| None::<Creation>));
     let mut time_us = source.lowest_watermark().await?;
     if let Some(EpochCut::Time(cut_us)) = source.epoch().predecessor.as_ref().map(|it| &it.cut) {

@@ -2,19 +2,23 @@
 //!
 //! Each database has a cursor of its own. A session reads from a cursor that none of them is behind, and ends at any
 //! surprise. The next one starts from what the databases then say, so there is only one way to recover.
+//!
+//! A database that fails, or is far behind, gets sessions of its own until it has caught up, so that it holds back no other.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::{join_all, try_join_all};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_client::feed::{Accepted, FeedCursor, FeedError, FeedReader, OwnerFilter};
 use tollgate_index_store::{Appended, Layout, Misfit, Posting, Rewind, complete_time};
 
-use crate::{Index, POLL_EVERY, RETRY_AFTER, name, now_us, opening};
+use crate::opening::{Unusable, within_time};
+use crate::{Index, POLL_EVERY, RETRY_AFTER, now_us, opening};
 
 /// Payments are gathered for this long, so that a busy feed does not make a transaction of each batch.
 const GATHER_FOR: Duration = Duration::from_millis(25);
@@ -23,8 +27,9 @@ const QUEUED_STEPS: usize = 32;
 const WRITE_PAYMENTS: usize = 16_000;
 /// The reader slows down while a database has more postings than this that it could settle.
 const MOST_BACKLOG: u64 = 400_000;
-/// A database that takes longer is left out of the next session.
-const DATABASE_WITHIN: Duration = Duration::from_secs(10);
+/// A database joins the others again once it is this close to them.
+const CAUGHT_UP_US: u64 = 1_000_000;
+const FAR_BEHIND_US: u64 = 60_000_000;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// A database that takes part in a session.
@@ -37,53 +42,93 @@ struct Member {
 /// Some payments, all of one epoch, and the cursor after them.
 type Step = (Vec<Accepted>, FeedCursor);
 
+/// Which databases a session writes to. Each kind holds the time until which the common one is complete.
+#[derive(Clone, Copy)]
+enum Company<'a> {
+    Common(&'a [usize], &'a AtomicU64),
+    Apart(usize, &'a AtomicU64),
+}
+
+enum Ending {
+    Surprise,
+    CaughtUp,
+}
+
 pub(crate) async fn run(index: Arc<Index>, reader: u32) -> Result<()> {
+    let (mut common, mut apart) = (Vec::from_iter(0..index.databases.len()), JoinSet::new());
+    let common_us = Arc::new(AtomicU64::new(0));
     loop {
-        match session(&index, reader).await {
-            Ok(()) => {}
-            Err(error) if error.is::<Misfit>() || error.is::<FeedError>() => return Err(error),
-            Err(error) => {
-                tracing::warn!("reader {reader}: {error:#}");
-                sleep(RETRY_AFTER / 4).await;
+        let ended = tokio::select! {
+            ended = session(&index, reader, Company::Common(&common, &common_us)), if !common.is_empty() => ended,
+            Some(number) = apart.join_next() => {
+                common.push(number??);
+                continue;
             }
+        };
+        let Err(error) = ended else { continue };
+        if let Some(&Unusable(number)) = error.downcast_ref() {
+            common.retain(|it| *it != number);
+            apart.spawn(catch_up(index.clone(), reader, number, common_us.clone()));
+        }
+        pause_after(reader, error).await?;
+    }
+}
+
+/// Returns the database's number once it can join the others again.
+async fn catch_up(index: Arc<Index>, reader: u32, number: usize, common_us: Arc<AtomicU64>) -> Result<usize> {
+    loop {
+        sleep(RETRY_AFTER / 4).await;
+        match session(&index, reader, Company::Apart(number, &common_us)).await {
+            Ok(Ending::CaughtUp) => return Ok(number),
+            Ok(Ending::Surprise) => {}
+            Err(error) => pause_after(reader, error).await?,
         }
     }
 }
 
-async fn session(index: &Arc<Index>, reader: u32) -> Result<()> {
-    let (mut members, mut tasks) = (Vec::new(), JoinSet::new());
-    for (number, found) in
-        join_all((0..index.databases.len()).map(|it| join(index, it, reader))).await.into_iter().enumerate()
-    {
-        match found {
-            Ok(member) => members.push(member),
-            Err(error) if error.is::<Misfit>() => return Err(error),
-            Err(error) => {
-                tracing::warn!("reader {reader}: {error:#}");
-                tasks.spawn(wait_for_return(index.clone(), number));
-            }
-        }
+/// Passes on the errors that no further session could mend.
+async fn pause_after(reader: u32, error: anyhow::Error) -> Result<()> {
+    if error.is::<Misfit>() || error.is::<FeedError>() {
+        return Err(error);
     }
-    let (sender, mut steps) = mpsc::channel(QUEUED_STEPS);
-    if let Some(start) = starting_cursor(&members) {
-        let feed = FeedReader::new(index.endpoints.clone(), start, OwnerFilter::default())?;
-        tasks.spawn(read(feed, sender));
+    tracing::warn!("reader {reader}: {error:#}");
+    sleep(RETRY_AFTER / 4).await;
+    Ok(())
+}
+
+async fn session(index: &Index, reader: u32, company: Company<'_>) -> Result<Ending> {
+    let numbers = match &company {
+        Company::Common(numbers, _) => numbers,
+        Company::Apart(number, _) => std::slice::from_ref(number),
+    };
+    let mut members = try_join_all(numbers.iter().map(|it| join(index, *it, reader))).await?;
+    let foremost_us = members.iter().map(|it| complete_time(&it.cursor)).max().unwrap_or(0);
+    if let Some(last) = members.iter().find(|it| complete_time(&it.cursor) + FAR_BEHIND_US < foremost_us) {
+        return Err(
+            anyhow!("it is far behind the others, and catches up by itself").context(Unusable(last.number))
+        );
     }
+    let start = starting_cursor(&members).context("it has no database")?;
+    let (mut tasks, (sender, mut steps), mut ledger) =
+        (JoinSet::new(), mpsc::channel(QUEUED_STEPS), start.ledger());
+    tasks.spawn(read(FeedReader::new(index.endpoints.clone(), start, OwnerFilter::default())?, sender));
     let mut next = None;
     loop {
         let (mut payments, mut cursor) = match next.take() {
             Some(step) => step,
             None => tokio::select! {
                 Some(step) = steps.recv() => step,
-                ended = tasks.join_next() => return end(index, reader, &members, ended.context("it has no task")??).await,
+                ended = tasks.join_next() => return end(index, reader, &members, ended.context("it has no task")??).await.map(|()| Ending::Surprise),
             },
         };
+        // Nodes judge the ledger of a cursor that has one. A drill's feed names the ledger that it rehearses.
+        if std::mem::replace(&mut ledger, cursor.ledger()).is_none() && ledger != Some(index.ledger) {
+            opening::check_cluster(index).await?;
+        }
         if let Some(epoch) = cursor.epoch().filter(|epoch| members.iter().any(|it| it.epoch < *epoch)) {
             // This is the epoch's first step, at which every watermark is the cut.
             let cause = Rewind::Epoch { epoch, cut_us: cursor.complete_until() };
-            return try_join_all(members.iter().map(|it| index.databases[it.number].rewind(cause)))
-                .await
-                .map(drop);
+            return rewind(index, &members, |_| cause).await.map(|()| Ending::Surprise);
         }
         while payments.len() < WRITE_PAYMENTS
             && next.is_none()
@@ -98,7 +143,16 @@ async fn session(index: &Arc<Index>, reader: u32) -> Result<()> {
         }
         if !write(index, reader, &mut members, &payments, &cursor).await? {
             sleep(POLL_EVERY).await;
-            return Ok(());
+            return Ok(Ending::Surprise);
+        }
+        match company {
+            Company::Common(_, common_us) => common_us.store(complete_time(&cursor), Relaxed),
+            Company::Apart(_, common_us)
+                if complete_time(&cursor) + CAUGHT_UP_US >= common_us.load(Relaxed) =>
+            {
+                return Ok(Ending::CaughtUp);
+            }
+            Company::Apart(..) => {}
         }
     }
 }
@@ -109,20 +163,6 @@ async fn join(index: &Index, number: usize, reader: u32) -> Result<Member> {
         Ok(Member { number, epoch, cursor: index.databases[number].cursor(reader).await? })
     })
     .await
-}
-
-async fn within_time<T>(database: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
-    let outcome = timeout(DATABASE_WITHIN, work).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
-    outcome.with_context(|| format!("cannot use {}", name(database)))
-}
-
-async fn wait_for_return(index: Arc<Index>, number: usize) -> Result<(), FeedError> {
-    loop {
-        sleep(RETRY_AFTER).await;
-        if within_time(number, opening::open(&index, number)).await.err().is_none_or(|it| it.is::<Misfit>()) {
-            return Ok(());
-        }
-    }
 }
 
 /// A stored cursor if one will do, since a new one needs the archive.
@@ -188,9 +228,11 @@ async fn write(
     let is_ahead = |it: &Member| cursor.epoch() <= it.cursor.epoch() && is_not_beyond(cursor, &it.cursor);
     let appends = members.iter_mut().filter(|it| !is_ahead(it)).map(|member| {
         let (number, postings) = (member.number, std::mem::take(&mut shares[member.number]));
-        let from = std::mem::replace(&mut member.cursor, cursor.clone());
+        // A cursor never goes back in any shard. Until the session has passed it in all, only the postings are stored.
+        let to = if is_not_beyond(&member.cursor, cursor) { cursor } else { &member.cursor }.clone();
+        let from = std::mem::replace(&mut member.cursor, to.clone());
         within_time(number, async move {
-            index.databases[number].append(reader, (&from, cursor), postings, now_us()).await
+            index.databases[number].append(reader, (&from, &to), postings, now_us()).await
         })
     });
     let outcomes = join_all(appends).await.into_iter().collect::<Result<Vec<_>>>()?;
@@ -201,15 +243,25 @@ async fn write(
     Ok(!outcomes.contains(&Appended::Moved))
 }
 
-/// A task of the session has ended: a database has come back, or the feed has refused the cursor.
+/// The feed has refused the cursor.
 async fn end(index: &Index, reader: u32, members: &[Member], outcome: Result<(), FeedError>) -> Result<()> {
     let Err(FeedError::RolledBack(why)) = &outcome else { return Ok(outcome?) };
     tracing::warn!("the ledger has lost payments that reader {reader} had read: {why}");
     // An accepted loss has no cut, so everything is read again.
     let cut_us = why.split_once("was cut at timestamp ").and_then(|(_, time)| time.parse().ok()).unwrap_or(0);
-    let rewind = |it| {
-        let &Member { number, ref cursor, .. } = it;
-        index.databases[number].rewind(Rewind::Loss { reader, cursor, cut_us })
-    };
-    try_join_all(members.iter().map(rewind)).await.map(drop)
+    rewind(index, members, |it| Rewind::Loss { reader, cursor: &it.cursor, cut_us }).await
+}
+
+/// One that fails does not cut the others short.
+async fn rewind<'a>(
+    index: &Index,
+    members: &'a [Member],
+    cause: impl Fn(&'a Member) -> Rewind<'a>,
+) -> Result<()> {
+    let rewinds = Vec::from_iter(members.iter().map(|it| index.databases[it.number].rewind(cause(it))));
+    join_all(rewinds)
+        .await
+        .into_iter()
+        .zip(members)
+        .try_for_each(|(outcome, it)| outcome.context(Unusable(it.number)))
 }

@@ -15,7 +15,6 @@ pub struct Settings {
         env = "TOLLGATE_INDEX_DATABASES",
         hide_env_values = true,
         value_name = "DIR/|FILE|URL",
-        value_delimiter = ',',
         default_value = "tollgate-index/"
     )]
     database: Vec<String>,
@@ -52,7 +51,7 @@ impl Settings {
     /// Each database's file or URL. It makes the folders.
     pub(crate) fn locations(&self) -> Result<Vec<String>> {
         let mut locations = Vec::new();
-        for given in &self.database {
+        for given in &Vec::from_iter(self.database.iter().flat_map(|it| split(it))) {
             if given.contains("://") || !(given.ends_with('/') || Path::new(given).is_dir()) {
                 locations.push(given.clone());
                 continue;
@@ -62,5 +61,41 @@ impl Settings {
             locations.extend((1..=FILES_IN_FOLDER).map(|number| format!("{folder}/{number}.sqlite")));
         }
         Ok(locations)
+    }
+}
+
+/// Splits a list of databases, but not at the commas between one URL's hosts or ports.
+fn split(list: &str) -> Vec<String> {
+    let mut locations = Vec::<String>::new();
+    for piece in list.split(',') {
+        let may_go_on = !(piece.contains("://") || piece.starts_with(['/', '.']));
+        match locations.last_mut().filter(|last| may_go_on && ends_among_hosts(last)) {
+            Some(last) => last.extend([",", piece]),
+            None => locations.push(piece.into()),
+        }
+    }
+    locations
+}
+
+fn ends_among_hosts(location: &str) -> bool {
+    let Some((_, rest)) = location.split_once("://") else { return false };
+    let last_key = rest.rsplit_once(['?', '&']).and_then(|(_, parameter)| parameter.split_once('='));
+    !rest.contains(['/', '?']) || matches!(last_key, Some(("host" | "hostaddr" | "port", _)))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_url_with_several_hosts_is_one_database() {
+        let databases = [
+            "postgres://index@a:5432,b:5433/tollgate",
+            "folder/",
+            "postgres:///tollgate?host=a,b&port=5432,5433",
+            "/file",
+            "postgres://a,[::1]",
+            "postgres://c/tollgate?sslmode=disable",
+            "file",
+        ];
+        assert_eq!(super::split(&databases.join(",")), databases);
     }
 }

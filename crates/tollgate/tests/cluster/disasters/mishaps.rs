@@ -144,5 +144,9 @@ async fn a_drills_own_payments_pass_its_audit() {
     let audit = drill.local.command().args(["audit", "--offline"]).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
     assert_says(String::from_utf8_lossy(&audit.stdout), "payments  2");
+    for (name, flags) in [("new", &[][..]), ("exported", &["--from-export"])] {
+        let index = crate::index::index_on(&drill, 0, &crate::index::sqlite(&drill, name), flags);
+        assert_eq!(crate::index::balance(&index, old.alice.public()).await, 10);
+    }
     old.assert_spendable(&coins).await;
 }

@@ -4,6 +4,7 @@ mod access;
 mod backups;
 mod moments;
 mod money;
+mod outages;
 mod running;
 mod webhooks;
 

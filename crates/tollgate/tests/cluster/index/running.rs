@@ -24,7 +24,7 @@ async fn pay_on(cluster: &TestCluster, head: &mut tollgate_payment::Input, payee
 }
 
 /// Keys that two databases divide between them.
-fn keys_apart(cluster: &TestCluster) -> SecretKey {
+pub fn keys_apart(cluster: &TestCluster) -> SecretKey {
     std::iter::repeat_with(new_key)
         .find(|it| (it.public().0[0] ^ cluster.alice.public().0[0]) >= 128)
         .unwrap()

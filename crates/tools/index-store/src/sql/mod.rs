@@ -4,6 +4,7 @@
 
 mod checkpoints;
 mod postgres;
+mod servers;
 mod sqlite;
 mod stale_log;
 
@@ -84,6 +85,8 @@ pub enum Access {
     Durable(u32),
     /// Nobody else writes meanwhile.
     Exclusive,
+    /// It makes the tables, so it waits only for others that make the same ones.
+    Create,
 }
 
 impl Access {
@@ -176,7 +179,7 @@ impl Transaction<'_> {
         if parameters.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.run_each(sql, parameters)) }
     }
 
-    /// The quickest way to add rows, which must be new. `table` may name its columns.
+    /// Adds rows, which must be new. `table` may name its columns.
     pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
         if rows.is_empty() { Ok(()) } else { either!(self, it => it.insert(table, rows)) }
     }

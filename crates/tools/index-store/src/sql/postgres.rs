@@ -1,23 +1,18 @@
 //! PostgreSQL, where a statement takes all its rows in one round trip.
 
 use std::collections::{HashMap, HashSet};
-use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use tokio::sync::SemaphorePermit;
-use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::Statement;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Config, Statement};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::servers::{Servers, Session};
 use super::{Access, Row, Value, list, translate};
 
 /// For reading, and as many again for writing, so that neither starves the other.
 const CONNECTIONS: usize = 16;
-const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// The first half of the keys of our advisory locks.
 const LOCKS: i32 = i32::from_be_bytes(*b"toll");
 const WORDS: &[(&str, &str)] = &[
@@ -30,17 +25,20 @@ const WORDS: &[(&str, &str)] = &[
     ("{find table}", "SELECT FROM pg_tables WHERE schemaname = current_schema() AND tablename ="),
 ];
 /// Every statement has an index to follow. The tables grow too fast for the planner's statistics, so it gets no choice.
-/// The timeout frees the locks of a process that has been paused or cut off.
+/// The timeouts free the locks of a process that has been paused or cut off.
 const SETTINGS: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
     SET enable_sort = off; SET enable_memoize = off; SET jit = off; SET plan_cache_mode = force_generic_plan;
-    SET client_min_messages = error; SET idle_in_transaction_session_timeout = '10s'";
+    SET client_min_messages = error; SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '15s';
+    SET tcp_user_timeout = '20s'; SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5";
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
+/// Loading an export waits for the archive in mid-transaction, and other processes wait for it.
+const PATIENCE: &str = "SET LOCAL idle_in_transaction_session_timeout = '10min'; SET LOCAL lock_timeout = 0";
 /// Any other value already waits for the disk, and may say how to wait for standbys.
 const SYNC_COMMIT: &str =
     "SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'";
 
 pub struct Pool {
-    config: Config,
-    tls: MakeRustlsConnect,
+    servers: Servers,
     readers: Connections,
     writers: Connections,
 }
@@ -48,14 +46,14 @@ pub struct Pool {
 type Connections = super::Connections<Connection>;
 
 struct Connection {
-    client: Client,
+    session: Session,
     statements: HashMap<String, Statement>,
-    socket: tokio::task::AbortHandle,
 }
 
 /// Only a commit gives the connection back. Otherwise it is closed.
 pub struct Transaction<'a> {
     connection: Connection,
+    pool: &'a Pool,
     home: &'a Connections,
     access: Access,
     _turn: SemaphorePermit<'a>,
@@ -65,68 +63,60 @@ type Parameter<'a> = Box<dyn ToSql + Send + Sync + 'a>;
 
 impl Pool {
     pub fn new(url: &str) -> Result<Self> {
-        let mut config: Config = url.parse().context("a database is a postgres:// URL or a file")?;
-        config.application_name("tollgate index").keepalives_idle(Duration::from_secs(10));
-        config.tcp_user_timeout(Duration::from_secs(30));
-        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
-        let (tls, _unreadable) = MakeRustlsConnect::with_native_certs()
-            .map_err(|errors| anyhow::anyhow!("cannot read the system's certificates: {errors:?}"))?;
         let [readers, writers] = [CONNECTIONS; 2].map(Connections::new);
-        Ok(Self { config, tls, readers, writers })
+        Ok(Self { servers: Servers::new(url)?, readers, writers })
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
         let home = if access.writes() { &self.writers } else { &self.readers };
         let turn = home.turns.acquire().await?;
-        let idle = std::iter::from_fn(|| home.idle.lock().pop()).find(|it| !it.client.is_closed());
+        let idle = std::iter::from_fn(|| home.idle.lock().pop()).find(|it| !it.session.client.is_closed());
         let connection = match idle {
             Some(connection) => connection,
-            None => {
-                tokio::time::timeout(CONNECT_WITHIN, self.connect()).await.context("cannot connect")??
-            }
+            None => self.connect(access.writes()).await?,
         };
-        let write = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock";
+        let write = format!("{BEGIN}; SELECT pg_advisory_xact_lock");
         let partition = |n: u32| format!("{write}_shared({LOCKS}, -1), pg_advisory_xact_lock({LOCKS}, {n})");
         let begin = match access {
-            Access::Glance => return Ok(Transaction { connection, home, access, _turn: turn }),
+            Access::Glance => return Ok(Transaction { connection, pool: self, home, access, _turn: turn }),
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY".into(),
             Access::Write => format!("{write}_shared({LOCKS}, -1)"),
             Access::Partition(n) => partition(n),
             Access::Durable(n) => format!("{}; {SYNC_COMMIT}", partition(n)),
-            // Loading an export waits for the archive in mid-transaction.
             Access::Exclusive => {
-                format!("{write}({LOCKS}, -1); SET LOCAL idle_in_transaction_session_timeout = '10min'")
+                format!("{BEGIN}; SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock({LOCKS}, -1)")
+            }
+            // All schemas of a database share the other locks.
+            Access::Create => {
+                format!(
+                    "{BEGIN}; {PATIENCE}; SELECT pg_advisory_xact_lock({LOCKS} + 1, hashtext(current_schema()))"
+                )
             }
         };
-        connection.client.batch_execute(&begin).await?;
-        Ok(Transaction { connection, home, access, _turn: turn })
+        self.script(&connection.session, &begin).await?;
+        Ok(Transaction { connection, pool: self, home, access, _turn: turn })
     }
 
-    async fn connect(&self) -> Result<Connection> {
-        let (client, socket) = self.config.connect(self.tls.clone()).await?;
-        let connection =
-            Connection { client, statements: HashMap::new(), socket: tokio::spawn(socket).abort_handle() };
-        connection.client.batch_execute(SETTINGS).await?;
-        Ok(connection)
+    async fn connect(&self, writes: bool) -> Result<Connection> {
+        let session = Box::pin(self.servers.connect(writes)).await?;
+        self.script(&session, SETTINGS).await?;
+        Ok(Connection { session, statements: HashMap::new() })
     }
-}
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.socket.abort();
+    async fn script(&self, session: &Session, sql: &str) -> Result<()> {
+        self.servers.watch(session, session.client.batch_execute(sql)).await
     }
 }
 
 impl Transaction<'_> {
     pub async fn script(&mut self, sql: &str) -> Result<()> {
-        Ok(self.connection.client.batch_execute(&translate(sql, WORDS)).await?)
+        self.pool.script(&self.connection.session, &translate(sql, WORDS)).await
     }
 
     pub async fn run_each(&mut self, sql: &str, parameters: &[Row]) -> Result<Vec<Row>> {
         let statement = self.prepare(sql, &Vec::from_iter(parameters[0].iter().map(type_of))).await?;
-        let queries =
-            parameters.iter().map(|row| self.query(&statement, row.iter().map(parameter).collect()));
-        Ok(try_join_all(Vec::from_iter(queries)).await?.into_iter().flatten().collect())
+        self.query(&statement, parameters.iter().map(|row| row.iter().map(parameter).collect()).collect())
+            .await
     }
 
     pub async fn run_on(&mut self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
@@ -145,18 +135,12 @@ impl Transaction<'_> {
         let sql = sql.replace("{given}", &format!("unnest({arrays}) AS given({names})"));
         let (arrays, types): (Vec<_>, Vec<_>) = (0..count).map(column).unzip();
         let statement = self.prepare(&sql, &types).await?;
-        self.query(&statement, arrays.iter().map(|it| &**it as &(dyn ToSql + Sync)).collect()).await
+        self.query(&statement, vec![arrays.iter().map(|it| &**it as &(dyn ToSql + Sync)).collect()]).await
     }
 
+    /// `COPY` would be quicker, but no timeout frees the locks of a process that stops amid one.
     pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
-        let types = Vec::from_iter(rows[0].iter().map(type_of));
-        let copy = self.prepare(&format!("COPY {table} FROM STDIN BINARY"), &[]).await?;
-        let mut writer = pin!(BinaryCopyInWriter::new(self.connection.client.copy_in(&copy).await?, &types));
-        for row in rows {
-            let values = Vec::from_iter(row.iter().map(parameter));
-            writer.as_mut().write(&values).await?;
-        }
-        Ok(writer.finish().await.map(drop)?)
+        self.run_on(&format!("INSERT INTO {table} SELECT * FROM {{given}}"), rows).await.map(drop)
     }
 
     pub async fn delete(&mut self, table: &str, keys: &[Row]) -> Result<Vec<Row>> {
@@ -171,21 +155,26 @@ impl Transaction<'_> {
 
     pub async fn commit(self) -> Result<()> {
         if self.access != Access::Glance {
-            self.connection.client.batch_execute("COMMIT").await?;
+            self.pool.script(&self.connection.session, "COMMIT").await?;
         }
         self.home.idle.lock().push(self.connection);
         Ok(())
     }
 
     async fn prepare(&mut self, sql: &str, types: &[Type]) -> Result<Statement> {
-        let Connection { client, statements, .. } = &mut self.connection;
+        let Connection { session, statements } = &mut self.connection;
         if !statements.contains_key(sql) {
-            statements.insert(sql.into(), client.prepare_typed(&translate(sql, WORDS), types).await?);
+            let text = translate(sql, WORDS);
+            statements.insert(
+                sql.into(),
+                self.pool.servers.watch(session, session.client.prepare_typed(&text, types)).await?,
+            );
         }
         Ok(statements[sql].clone())
     }
 
-    async fn query(&self, statement: &Statement, values: Vec<&(dyn ToSql + Sync)>) -> Result<Vec<Row>> {
+    /// Runs the statement with each list of values.
+    async fn query(&self, statement: &Statement, lists: Vec<Vec<&(dyn ToSql + Sync)>>) -> Result<Vec<Row>> {
         let read = |row: &tokio_postgres::Row, n: usize| {
             let value = match *row.columns()[n].type_() {
                 Type::INT8 => row.try_get::<_, Option<i64>>(n)?.map(Value::Number),
@@ -193,8 +182,10 @@ impl Transaction<'_> {
             };
             Ok(value.unwrap_or(Value::Null))
         };
-        let rows = self.connection.client.query(statement, &values).await?;
-        rows.iter().map(|row| (0..row.len()).map(|n| read(row, n)).collect()).collect()
+        let session = &self.connection.session;
+        let queries = Vec::from_iter(lists.iter().map(|values| session.client.query(statement, values)));
+        let rows = self.pool.servers.watch(session, try_join_all(queries)).await?;
+        rows.iter().flatten().map(|row| (0..row.len()).map(|n| read(row, n)).collect()).collect()
     }
 }
 

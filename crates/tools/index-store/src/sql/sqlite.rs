@@ -79,7 +79,8 @@ impl Pool {
             connection.execute_batch("BEGIN")?;
         }
         let checkpoints = self.checkpoints.get().filter(|_| writes);
-        let changes = (access != Access::Exclusive).then(|| connection.total_changes());
+        let changes =
+            (!matches!(access, Access::Exclusive | Access::Create)).then(|| connection.total_changes());
         Ok(Transaction { connection: Some(connection), home, checkpoints, changes, _turn: turn })
     }
 

@@ -130,6 +130,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_silent_address_leaves_time_for_the_next() {
+        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A listener whose queue is full ignores further connections.
+        let silent = tokio::net::TcpSocket::new_v4().unwrap();
+        silent.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let silent = silent.listen(0).unwrap();
+        let addresses = vec![silent.local_addr().unwrap(), listener.local_addr().unwrap()];
+        let _queued = tokio::net::TcpStream::connect(addresses[0]).await.unwrap();
+        tokio::spawn(async { axum::serve(listener, axum::Router::new()).await });
+        let (guard, (sender, lookup)) =
+            (Guard::new(vec!["127.0.0.0/8".parse().unwrap()]), oneshot::channel());
+        sender.send(Ok(addresses)).unwrap();
+        guard.lookups.lock().insert("localhost".into(), lookup.shared());
+        let request = guard.client().unwrap().post("http://localhost/").timeout(super::super::ANSWER_WITHIN);
+        assert_eq!(request.send().await.unwrap().status(), 404);
+    }
+
+    #[tokio::test]
     async fn a_name_is_judged_when_it_is_connected_to() {
         let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

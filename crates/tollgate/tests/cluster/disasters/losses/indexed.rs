@@ -1,6 +1,6 @@
 //! An index that has read the lost payments follows the restore.
 
-use tollgate_index_rig::{Behaviour, Postgres, Receiver, number};
+use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver, number};
 
 use super::*;
 use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on, sqlite};
@@ -65,4 +65,27 @@ async fn a_cover_is_accounted_for_by_an_old_index_a_new_one_and_one_from_the_exp
         assert_statement_adds_up(index, alice, "").await;
     }
     assert_eq!(number(&indexes[0].api.get(alice, "statement").await.unwrap()["covered"]), 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_from_before_the_restore_is_rewound_alone() {
+    let owners = [0, 1]
+        .map(|half| std::iter::repeat_with(|| new_key().public()).find(|it| it.0[0] / 128 == half).unwrap());
+    let read_all = async |cluster: &TestCluster, databases: &[String]| {
+        let index = index_on(cluster, 0, databases, &[]);
+        for owner in owners {
+            assert_eq!(balance(&index, owner).await, 0);
+        }
+        index.log()
+    };
+    let (sound, folder) = (Disk::empty(false).await.unwrap(), tempfile::tempdir().unwrap());
+    let beside = |name: &str| [sound.location(), folder.path().join(name).display().to_string()];
+    let disaster = Disaster::strike_after(async |old| _ = read_all(old, &beside("old")).await).await;
+    let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
+    read_all(&new, &beside("other")).await;
+    sound
+        .run("CREATE TRIGGER guard BEFORE DELETE ON readers BEGIN SELECT raise(FAIL, 'rewound'); END")
+        .unwrap();
+    let log = read_all(&new, &beside("old")).await;
+    assert!(!log.contains("rewound"), "{log}");
 }

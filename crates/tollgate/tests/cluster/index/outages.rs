@@ -1,0 +1,80 @@
+//! A database that hangs or takes no writes delays only its own owners, and only for as long as it does.
+
+use rustix::process::Signal;
+use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver};
+
+use super::running::keys_apart;
+use super::webhooks::told;
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_takes_no_writes_holds_back_no_other() {
+    let (cluster, broken) = (small_cluster().await, Disk::empty(false).await.unwrap());
+    let (other, databases) =
+        (keys_apart(&cluster), [sqlite(&cluster, "sound"), vec![broken.location()]].concat());
+    let mut owners = [&cluster.alice, &other];
+    owners.sort_by_key(|it| it.public());
+    assert_eq!(balance(&index_on(&cluster, 0, &databases, &[]), owners[1].public()).await, 0);
+    broken
+        .run("CREATE TRIGGER is_full BEFORE UPDATE ON readers BEGIN SELECT raise(FAIL, 'full'); END")
+        .unwrap();
+    // More than a reader takes in one write.
+    for _ in 0..20 {
+        crate::feed::mint_to(&cluster, owners[0], 1000).await;
+    }
+    mint(&cluster, owners[1], &[7], b"").await;
+    let index = index_on(&cluster, 0, &databases, &[]);
+    assert_eq!(balance(&index, owners[0].public()).await, 200_000);
+    broken.run("DROP TRIGGER is_full").unwrap();
+    assert_eq!(balance(&index, owners[1].public()).await, 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_index_starts_beside_a_database_whose_tables_are_locked() {
+    let (cluster, server) =
+        (small_cluster().await, Postgres::new(&["max_prepared_transactions=1"]).await.unwrap());
+    let owner = cluster.alice.public().min(keys_apart(&cluster).public());
+    let databases = [sqlite(&cluster, "sound"), vec![server.url()]].concat();
+    index_on(&cluster, 0, &databases, &[]).api.status().await.unwrap();
+    server.run("BEGIN; LOCK state; PREPARE TRANSACTION 'held';").unwrap();
+    assert_eq!(balance(&index_on(&cluster, 0, &databases, &[]), owner).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_index_leaves_a_frozen_server_for_the_second_host_of_its_url() {
+    let (cluster, first, second) = tokio::join!(small_cluster(), Postgres::new(&[]), Postgres::new(&[]));
+    let (first, second, alice) = (first.unwrap(), second.unwrap(), cluster.alice.public());
+    // Until the failover, a slow login at the first must not lead to it.
+    second.signal(Signal::STOP);
+    let url = format!("{}&{}", first.url(), second.url().split_once('?').unwrap().1);
+    let (index, receiver) =
+        (index_on(&cluster, 0, &[url], &LOOPBACK), Receiver::start(Behaviour::Accept).await.unwrap());
+    index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    let copy = first.client("pg_dump", &[]).unwrap();
+    second.signal(Signal::CONT);
+    second.run(&copy).unwrap();
+    first.signal(Signal::STOP);
+    let paid = mint(&cluster, &cluster.alice, &[7], b"").await.id().to_string();
+    assert_eq!(balance(&index, alice).await, 7);
+    eventually("the webhook", async || told(&receiver).take(&paid)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_is_far_behind_takes_no_other_back() {
+    let (cluster, sound, empty) =
+        (small_cluster().await, Disk::empty(false).await.unwrap(), Disk::empty(false).await.unwrap());
+    let owner = cluster.alice.public().min(keys_apart(&cluster).public());
+    crate::feed::mint_to(&cluster, &new_key(), 1000).await;
+    let before = [vec![sound.location()], sqlite(&cluster, "lost")].concat();
+    assert_eq!(balance(&index_on(&cluster, 0, &before, &[]), owner).await, 0);
+    sound
+        .run("CREATE TRIGGER guard BEFORE UPDATE ON readers WHEN new.complete < old.complete BEGIN SELECT raise(FAIL, 'went back'); END")
+        .unwrap();
+    let index = index_on(&cluster, 0, &[sound.location(), empty.location()], &[]);
+    assert_eq!(balance(&index, cluster.alice.public().max(keys_apart(&cluster).public())).await, 0);
+    assert!(
+        !index.log().contains("went back") && index.log().contains("catches up by itself"),
+        "{}",
+        index.log()
+    );
+}

@@ -1,0 +1,180 @@
+//! Reaching the PostgreSQL server that a URL means, and noticing that it has stopped.
+//!
+//! A statement may rightly take hours, and a frozen server's kernel still answers TCP. So no fixed limit will do. While a
+//! statement waits, a new connection asks whether the server is still working on it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tokio::sync::OnceCell;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::config::{Host, TargetSessionAttrs};
+use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::Misfit;
+
+/// For each address of a host, and for the whole host with its login.
+const ADDRESS_WITHIN: Duration = Duration::from_secs(2);
+const HOST_WITHIN: Duration = Duration::from_secs(6);
+const DOUBT_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) struct Servers {
+    /// One for each host.
+    configs: Vec<Config>,
+    /// Which of them is tried first.
+    first: AtomicUsize,
+    tls: MakeRustlsConnect,
+    sessions_last: OnceCell<()>,
+}
+
+pub(super) struct Session {
+    pub client: Client,
+    /// The server's process for it.
+    backend: u32,
+    socket: AbortHandle,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}
+
+impl Servers {
+    pub fn new(url: &str) -> Result<Self> {
+        let config: Config = url.parse().context("a database is a postgres:// URL or a file")?;
+        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+        let (tls, _unreadable) = MakeRustlsConnect::with_native_certs()
+            .map_err(|errors| anyhow!("cannot read the system's certificates: {errors:?}"))?;
+        Ok(Self {
+            configs: by_host(&config),
+            first: AtomicUsize::new(0),
+            tls,
+            sessions_last: OnceCell::new(),
+        })
+    }
+
+    /// A session that `writes` passes over standbys.
+    pub async fn connect(&self, writes: bool) -> Result<Session> {
+        let session = self.connect_to_any(writes).await?;
+        self.sessions_last.get_or_try_init(|| self.refuse_pooler(&session)).await?;
+        Ok(session)
+    }
+
+    /// Waits for `work` for as long as the server is at it.
+    pub async fn watch<T>(
+        &self,
+        session: &Session,
+        work: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> Result<T> {
+        let (mut work, mut was_doubted) = (pin!(work), false);
+        loop {
+            let check = async {
+                sleep(DOUBT_AFTER).await;
+                Box::pin(self.check_busy(session.backend)).await
+            };
+            tokio::select! {
+                biased;
+                done = &mut work => return Ok(done?),
+                // One look may fall between two statements.
+                busy = check => if std::mem::replace(&mut was_doubted, busy.is_err()) {
+                    busy.context("it does not answer")?;
+                },
+            }
+        }
+    }
+
+    async fn check_busy(&self, backend: u32) -> Result<()> {
+        let other = self.connect_to_any(false).await?;
+        let sql =
+            format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {backend} AND state NOT LIKE 'idle%'");
+        ensure!(
+            timeout(HOST_WITHIN, number(&other.client, &sql)).await?? > 0,
+            "the server is not working on the statement"
+        );
+        Ok(())
+    }
+
+    /// A pooler of transactions lends one backend to several sessions, which would lose their settings and statements.
+    async fn refuse_pooler(&self, session: &Session) -> Result<()> {
+        let other = self.connect_to_any(false).await?;
+        ensure!(
+            other.backend != session.backend && timeout(HOST_WITHIN, backend_of(&session.client)).await?? == session.backend,
+            Misfit("its connections share sessions, as in PgBouncer's transaction mode; use pool_mode = session, or the server itself".into())
+        );
+        Ok(())
+    }
+
+    async fn connect_to_any(&self, writes: bool) -> Result<Session> {
+        let (first, count, mut error) =
+            (self.first.load(Relaxed), self.configs.len(), anyhow!("its URL names no host"));
+        for number in (first..first + count).map(|it| it % count) {
+            match timeout(HOST_WITHIN, self.connect_to(number, writes))
+                .await
+                .context("cannot connect")
+                .flatten()
+            {
+                Ok(session) => {
+                    self.first.store(number, Relaxed);
+                    return Ok(session);
+                }
+                Err(cause) => error = cause,
+            }
+            // The caller may give up before the next host has answered.
+            _ = self.first.compare_exchange(number, (number + 1) % count, Relaxed, Relaxed);
+        }
+        Err(error)
+    }
+
+    async fn connect_to(&self, number: usize, writes: bool) -> Result<Session> {
+        let mut config = self.configs[number].clone();
+        if writes {
+            config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        }
+        let (client, socket) = config.connect(self.tls.clone()).await?;
+        let mut session = Session { client, backend: 0, socket: tokio::spawn(socket).abort_handle() };
+        session.backend = backend_of(&session.client).await?;
+        Ok(session)
+    }
+}
+
+async fn backend_of(client: &Client) -> Result<u32> {
+    number(client, "SELECT pg_backend_pid()").await
+}
+
+/// It prepares no statement, so it works through any pooler.
+async fn number(client: &Client, sql: &str) -> Result<u32> {
+    let read = |it: &SimpleQueryMessage| {
+        if let SimpleQueryMessage::Row(row) = it { row.get(0)?.parse().ok() } else { None }
+    };
+    client.simple_query(sql).await?.iter().find_map(read).context("it gave no number")
+}
+
+/// The library tries the next host only if TCP fails, and would wait for ever for the login at a frozen one.
+fn by_host(all: &Config) -> Vec<Config> {
+    let hosts = Vec::from_iter(all.get_hosts().iter().flat_map(|host| match host {
+        Host::Tcp(names) => Vec::from_iter(names.split(',').map(String::from)),
+        Host::Unix(path) => vec![path.display().to_string()],
+    }));
+    let of_host = |number: usize| {
+        let mut one = Config::new();
+        one.application_name("tollgate index").keepalives_idle(Duration::from_secs(10));
+        one.tcp_user_timeout(Duration::from_secs(30)).connect_timeout(ADDRESS_WITHIN);
+        one.ssl_mode(all.get_ssl_mode()).ssl_negotiation(all.get_ssl_negotiation());
+        one.channel_binding(all.get_channel_binding()).target_session_attrs(all.get_target_session_attrs());
+        all.get_user().map(|it| one.user(it));
+        all.get_password().map(|it| one.password(it));
+        all.get_dbname().map(|it| one.dbname(it));
+        all.get_options().map(|it| one.options(it));
+        hosts.get(number).map(|it| one.host(it));
+        all.get_hostaddrs().get(number).map(|it| one.hostaddr(*it));
+        all.get_ports().get(number).or(all.get_ports().first()).map(|it| one.port(*it));
+        one
+    };
+    (0..hosts.len().max(all.get_hostaddrs().len())).map(of_host).collect()
+}
