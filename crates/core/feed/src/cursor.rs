@@ -40,6 +40,29 @@ impl FeedBatch {
         }
     }
 
+    /// Batches that together take the same step. None has more than `most_bytes` of payments, unless it has only one.
+    pub fn into_pieces(self, most_bytes: usize) -> Vec<Self> {
+        let Self::Stream { mut before, payments: all, after } = self else { return vec![self] };
+        let (mut pieces, mut payments, mut bytes) = (Vec::new(), Vec::<Accepted>::new(), 0);
+        for payment in all {
+            if let Some(last) = payments.last().filter(|_| bytes + payment.signed.len() > most_bytes) {
+                // A batch ends at a split, so every record up to here is a payment.
+                let position = before.position + (last.serial - before.serial);
+                let place = FeedPlace { position, serial: last.serial, watermark: last.timestamp, ..before };
+                pieces.push(Self::Stream {
+                    before,
+                    payments: std::mem::take(&mut payments),
+                    after: vec![place],
+                });
+                (before, bytes) = (place, 0);
+            }
+            bytes += payment.signed.len();
+            payments.push(payment);
+        }
+        pieces.push(Self::Stream { before, payments, after });
+        pieces
+    }
+
     pub fn into_payments(self) -> Vec<Accepted> {
         match self {
             Self::Epoch { .. } => Vec::new(),

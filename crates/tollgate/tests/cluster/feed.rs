@@ -293,3 +293,27 @@ async fn a_reader_fails_if_no_endpoints_settings_can_work_and_goes_on_if_one_can
         assert_eq!(timeout(PATIENCE, first_payment(&both)).await.unwrap(), Ok(minted));
     }
 }
+
+/// A reader gives up on a batch that takes 3 s, in which a link of 1 Mbit/s carries 375 kB.
+#[tokio::test]
+async fn a_reader_that_is_behind_gets_small_batches_and_can_go_on_after_any() {
+    let cluster = TestCluster::start_with_shards(1, Spec::new(1)).await;
+    let wide = |owner: &SecretKey| cluster.sign(&Draft::mint(rand::random(), vec![to(owner, 1); 300]));
+    let mints = Vec::from_iter((0..30).flat_map(|_| [wide(&cluster.alice), wide(&new_key())]));
+    cluster.accept_all(&mints).await;
+    let (mut cursor, mut read) = (FeedCursor::default(), Vec::new());
+    let reading = async {
+        while read.len() < 30 {
+            let owners = OwnerFilter::of([cluster.alice.public()]);
+            let mut reader = FeedReader::new(cluster.endpoints.clone(), cursor.clone(), owners).unwrap();
+            while *reader.cursor() == cursor {
+                let payments = reader.next().await.unwrap();
+                assert!(payments.iter().map(|it| it.signed.len()).sum::<usize>() < 50_000);
+                read.extend(payments.iter().map(|it| (it.id, it.timestamp)));
+            }
+            cursor = reader.cursor().clone();
+        }
+    };
+    timeout(PATIENCE, reading).await.unwrap();
+    assert_exactly(&read, mints.iter().step_by(2).map(|it| it.id()));
+}

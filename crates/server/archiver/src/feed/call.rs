@@ -13,6 +13,9 @@ use super::pace::READS_AT_ONCE;
 use super::shared::Feed;
 use super::stream::{ServedFeedCall, StreamReader};
 
+/// A reader gives up on a message that takes 3 s, so each must cross a narrow link well within that.
+const MESSAGE_BYTES: usize = 32 << 10;
+
 /// The task ends when the stream is dropped.
 pub fn start_call(
     feed: Arc<Feed>,
@@ -64,7 +67,9 @@ async fn serve(
             let (reader, batch) = read?;
             cursor.apply(&batch)?;
             streams.extend(reader.successors(&batch).into_iter().map(StreamReader::next));
-            _ = sender.send(Ok(batch)).await;
+            for piece in batch.into_pieces(MESSAGE_BYTES) {
+                _ = sender.send(Ok(piece)).await;
+            }
         }
         let batch = match next_epoch {
             Some(epoch) if cursor.awaits_epoch() => cursor.begin_epoch(feed.ledger, epoch),
