@@ -102,8 +102,15 @@ async fn session(index: &Index, reader: u32, company: Company<'_>) -> Result<End
         Company::Apart(number, _) => std::slice::from_ref(number),
     };
     let mut members = try_join_all(numbers.iter().map(|it| join(index, *it, reader))).await?;
-    let foremost_us = members.iter().map(|it| complete_time(&it.cursor)).max().unwrap_or(0);
-    if let Some(last) = members.iter().find(|it| complete_time(&it.cursor) + FAR_BEHIND_US < foremost_us) {
+    let (epoch, foremost_us) =
+        members.iter().map(|it| (it.epoch, complete_time(&it.cursor))).max().unwrap_or_default();
+    if let Company::Common(_, common_us) = company {
+        common_us.store(foremost_us, Relaxed);
+    }
+    // The feed may refuse a cursor from before a restore, and the whole session is then rewound.
+    let is_behind =
+        |it: &&Member| it.epoch < epoch || complete_time(&it.cursor) + FAR_BEHIND_US < foremost_us;
+    if let Some(last) = members.iter().find(is_behind) {
         return Err(
             anyhow!("it is far behind the others, and catches up by itself").context(Unusable(last.number))
         );

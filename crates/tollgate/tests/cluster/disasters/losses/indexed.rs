@@ -69,8 +69,11 @@ async fn a_cover_is_accounted_for_by_an_old_index_a_new_one_and_one_from_the_exp
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_database_from_before_the_restore_is_rewound_alone() {
-    let owners = [0, 1]
-        .map(|half| std::iter::repeat_with(|| new_key().public()).find(|it| it.0[0] / 128 == half).unwrap());
+    let owners = [0, 1].map(|half| {
+        std::iter::repeat_with(|| crate::support::new_key().public())
+            .find(|it| it.0[0] / 128 == half)
+            .unwrap()
+    });
     let read_all = async |cluster: &TestCluster, databases: &[String]| {
         let index = index_on(cluster, 0, databases, &[]);
         for owner in owners {
