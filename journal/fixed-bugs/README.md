@@ -36,6 +36,7 @@
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
+- [If the index's machine died amid a `COPY`, no index could use that database](dead-index-holds-locks.md)
 - [A dead receiver with thousands of webhooks delayed other merchants](dead-receiver-with-many-webhooks.md)
 - [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
@@ -45,6 +46,7 @@
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
+- [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
@@ -55,6 +57,7 @@
 - [Late answers made a replica say that it is current](false-current.md)
 - [After a power cut, `feed --cursor` had skipped payments for good](feed-cursor-outruns-its-output.md)
 - [`feed --since now --cursor` skipped payments after a stop in its first second](feed-cursor-saved-late.md)
+- [On a link of 1 Mbit/s, a reader of the feed that was behind never caught up](feed-on-a-narrow-link.md)
 - [`feed --since now` skipped payments that were made after it began](feed-since-now.md)
 - [`feed --until now` left out acked payments if its clock was slow](feed-until-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
@@ -102,7 +105,12 @@
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
 - [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
+- [Through PgBouncer's transaction mode, the index started and answered only 503](index-behind-a-pooler.md)
+- [The index hung after a failover from a frozen PostgreSQL server, and never tried a second host or address](index-hangs-after-a-failover.md)
+- [The index hung at its start, with two schemas or beside one hung database](index-hangs-at-its-start.md)
+- [The index did not work on a drill](index-on-a-drill.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
+- [Just after a rotation, a command was told the old issuer, and the guide's test failed now and then](issuer-just-after-a-rotation.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
@@ -154,6 +162,7 @@
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
 - [After an outage, one wrong clock kept a shard from catching up](one-clock-holds-time-back.md)
 - [A clock that no other node could outvote kept a shard from catching up](one-clock-of-three.md)
+- [One database that took no writes stopped the index for every owner](one-database-stops-the-index.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [One lost file of the archive lost acked payments](one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](one-very-slow-follower.md)
