@@ -27,7 +27,7 @@ Three cures were weighed for the first, and only the last was built.
 - Witnesses could hold the claim itself. But `found` would then need them and the old authority, and a split vote would bar every restore.
 - Plans whose stores meet already exclude each other by their claims. So witnesses only have to make the stores meet. `any_two_restores_that_majorities_admit_share_a_store` searches three restores over three stores and three witnesses.
 
-That rule knows a store by its name, so two stores at one path on different machines pass for one. If no witness answers, only the operator's word keeps a second restore away.
+That rule knew a store by its name, and was skipped if no witness answered. [Notes in the stores](notes-in-the-stores.md) have closed both gaps.
 
 ## What held
 

@@ -43,7 +43,7 @@ The faults of replication all lay in something that the model leaves out: ticks,
 - [Rival tails](../open-bugs/rival-tails-stop-a-muster.md) defeat `witness abandon`, even if nobody has forgotten.
 - With one replica, a muster asks nobody. If that replica forgets and two witnesses are abandoned, the search gets two histories. No holder is left then, so the search leaves that case out.
 - A voter that has the longest log and answers, but reaches no witnesses, binds a restarted partner for as long as that cut lasts. That is the price of trusting a holder in reach.
-- `witness abandon` relies on a survivor that has read the archive *once* to know of a restore. One that has since lost the archive would not know. This is only argued.
+- `witness abandon` [relied on a survivor](../fixed-bugs/abandoning-trusts-an-old-reading.md) that had read the archive *once* to know of a restore.
 
 ## What held, by reading
 

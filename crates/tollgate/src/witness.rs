@@ -60,6 +60,10 @@ pub enum WitnessCommand {
         /// Make that statement
         #[arg(long)]
         yes: bool,
+        /// Also state that the stores which do not answer are destroyed, and that no restore was planned from them. A false
+        /// statement can spend a coin twice
+        #[arg(long)]
+        nothing_else_survives: bool,
         #[command(flatten)]
         proof: ProofArgs,
         #[command(flatten)]
@@ -91,7 +95,9 @@ pub async fn run(command: WitnessCommand) -> Result<()> {
             println!("{old} leaves once that runs. To wait for it: tollgate witness remove {old}");
             Ok(())
         }
-        WitnessCommand::Abandon { names, yes, proof, connect } => abandon(names, yes, &proof, &connect).await,
+        WitnessCommand::Abandon { names: witnesses, yes, nothing_else_survives, proof, connect } => {
+            abandon(AbandonWitnesses { witnesses, nothing_else_survives }, yes, &proof, &connect).await
+        }
         WitnessCommand::Remove { name, no_wait, connect: to } => {
             check_name(&name)?;
             connect(&to).await?.remove_witness(&name).await?;
@@ -129,12 +135,12 @@ async fn add(new: NewWitness, replaces: Option<String>) -> Result<()> {
 }
 
 async fn abandon(
-    witnesses: Vec<String>,
+    statement: AbandonWitnesses,
     is_confirmed: bool,
     proof: &ProofArgs,
     to: &ConnectArgs,
 ) -> Result<()> {
-    let (admin, names) = (connect(to).await?.with_key_in(&proof.admin_dir), witnesses.join(", "));
+    let (admin, names) = (connect(to).await?.with_key_in(&proof.admin_dir), statement.witnesses.join(", "));
     for witness in admin.witnesses().await?.witnesses {
         match witness.process {
             Some(process) => println!("{} has been running for {} s", witness.profile.name, process.uptime_s),
@@ -147,7 +153,7 @@ async fn abandon(
         "nothing was done. Add --yes only if {ended}no running witness's disk was ever restored or copied"
     );
     let authority = proof.authority_for(&admin).await?;
-    let silent = admin.declare(&AbandonWitnesses { witnesses }, authority.as_ref()).await?.silent_nodes;
+    let silent = admin.declare(&statement, authority.as_ref()).await?.silent_nodes;
     if names.is_empty() {
         println!("Abandoned the witnesses' earlier starts. The groups go on with those that run.");
     } else {

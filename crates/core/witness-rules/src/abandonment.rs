@@ -1,6 +1,7 @@
 //! An operator's last resorts, when a roster or a group can never have a quorum again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use tollgate_topology::NodeId;
 
 use crate::{Roster, Seat, Standing, WitnessId, WitnessStart};
@@ -15,7 +16,7 @@ pub enum LastResort {
 
 /// States that the disks of the witnesses that run have never gone back in time, and that some others, perhaps none, have stopped
 /// for good. A roster then has two more kinds of quorum: a majority of survivors on the named disks, and all but those that are gone.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Abandonment {
     pub gone: Vec<WitnessId>,
     /// The statement does not cover later starts, whose disks the operator has not seen.

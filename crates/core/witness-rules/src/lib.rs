@@ -11,6 +11,8 @@ mod abandonment;
 mod gathering;
 mod mark;
 mod message;
+mod notes;
+mod quorum;
 mod roster;
 mod witness;
 
@@ -18,6 +20,8 @@ pub use abandonment::{Abandonment, LastResort};
 pub use gathering::Gathering;
 pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
+pub use notes::{Note, Notes, PlannedStores, StoreId, Stores};
+pub use quorum::Quorum;
 pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIn, StandIns, WitnessStart};
 pub use tollgate_topology::{WitnessId, WitnessSet};
 pub use witness::{Record, Witness};

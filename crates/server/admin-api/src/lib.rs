@@ -188,10 +188,13 @@ pub struct AddWitness {
 
 /// States that these witnesses have stopped for good, and that the others' disks have never gone back in time. It replaces any earlier
 /// statement.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AbandonWitnesses {
     pub witnesses: Vec<String>,
+    /// States that the stores which do not answer are destroyed, and that no restore was planned from them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub nothing_else_survives: bool,
 }
 
 /// Names nodes whose disks are lost. Groups that have no majority without them go on from a survivor, if that has every committed entry.
@@ -216,9 +219,14 @@ pub trait Statement: Serialize {
 
     fn names(&self) -> &[String];
 
+    /// What it states besides the names.
+    fn rider(&self) -> &str {
+        ""
+    }
+
     /// What is signed.
     fn text(&self) -> String {
-        self.names().iter().fold(Self::PATH.into(), |text, name| text + "\n" + name)
+        self.names().iter().fold(Self::PATH.to_owned() + self.rider(), |text, name| text + "\n" + name)
     }
 }
 
@@ -227,6 +235,10 @@ impl Statement for AbandonWitnesses {
 
     fn names(&self) -> &[String] {
         &self.witnesses
+    }
+
+    fn rider(&self) -> &str {
+        if self.nothing_else_survives { " nothing_else_survives" } else { "" }
     }
 }
 

@@ -159,6 +159,10 @@ impl Tails {
         self.store.get(&name).await?.map(|bytes| frame::decode(&name, self.ledger, &bytes)).transpose()
     }
 
+    pub(crate) async fn has_marks(&self) -> Result<bool> {
+        Ok(self.store.stamp(&self.marks()).await?.is_some())
+    }
+
     fn files(&self) -> String {
         format!("{}/payments", self.folder)
     }

@@ -17,6 +17,7 @@ mod known_stores;
 mod lanes;
 mod location;
 mod node_archive;
+mod notes;
 mod old_ids;
 mod party_queues;
 mod peers;
@@ -40,6 +41,7 @@ pub use self::health::ArchiveFigures;
 pub use self::lanes::ArchivingLanes;
 pub use self::location::ArchiveLocation;
 pub use self::node_archive::{ARCHIVE_THREAD, NodeArchive};
+pub use self::notes::Visit;
 pub use self::peers::{ArchiveCall, Peers, SpoolQuery};
 pub use self::reads::start_query;
 pub use self::records::{find_record, locate_here, read_record, start_spool_read};
@@ -55,6 +57,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
     archiver.spawn(reads::answer_queries(archiver.clone()));
     if !archiver.archive.discards() {
         archiver.spawn(verify::run(archiver.clone()));
+        archiver.spawn(notes::keep_enrolling(archiver.archive.clone()));
         archiver.spawn(scrub::run(archiver.clone()));
         archiver.spawn(export_lag::run(archiver.clone()));
         archiver.spawn(compare::run(archiver.clone()));

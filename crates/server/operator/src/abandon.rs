@@ -5,20 +5,54 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use futures::future::join_all;
 use tokio::time::timeout;
-use tollgate_admin_api::Abandoned;
+use tollgate_admin_api::{AbandonWitnesses, Abandoned};
 use tollgate_api::ApiError;
+use tollgate_archiver::Visit;
 use tollgate_directory::{NodeLifecycle, NodeRecord, View, Witnesses};
-use tollgate_witness_rules::{Abandonment, LastResort, Standing, WitnessStart};
+use tollgate_witness_rules::{Abandonment, LastResort, Note, Standing, WitnessStart};
 
 use crate::operator::Operator;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const ATTEMPTS: usize = 3;
 
-pub async fn abandon(node: &Operator, names: &[String]) -> Result<Abandoned, ApiError> {
+pub async fn abandon(node: &Operator, statement: &AbandonWitnesses) -> Result<Abandoned, ApiError> {
     let view = node.view.borrow().clone();
-    let abandonment = draw_up(node, &view.witnesses, names).await?;
+    let abandonment = draw_up(node, &view.witnesses, &statement.witnesses).await?;
+    // With nobody gone, a quorum still has most of a roster's disks, and so meets that of any restore.
+    if !abandonment.gone.is_empty() {
+        // The first visit only looks, so that a refusal leaves no note.
+        for note in [None, Some(Note::Abandonment(abandonment.clone()))] {
+            rule_out_a_restore(
+                node.gauges.archiver.visit_notes(note).await,
+                statement.nothing_else_survives,
+            )?;
+        }
+    }
     Ok(tell_all(node, hosts(&view), LastResort::Abandon(abandonment)).await)
+}
+
+/// A restore may have retired the very witnesses that are gone.
+fn rule_out_a_restore(Visit { notes, silent }: Visit, nothing_else_survives: bool) -> Result<(), ApiError> {
+    if notes.show_a_restore() {
+        return Err(refusal(
+            "a restore has been planned, so this cluster must not go on. Finish that restore".into(),
+        ));
+    }
+    let former = notes.unvisited().into_iter().map(|it| format!("the store that was once at {it}"));
+    let unread = if silent.is_empty() { former.collect() } else { silent };
+    if unread.is_empty() || nothing_else_survives {
+        return Ok(());
+    }
+    Err(refusal(format!(
+        "a restore may have been planned from {}. Bring that back. If it is destroyed, and no restore was planned from it, \
+         add --nothing-else-survives",
+        unread.join(" or ")
+    )))
+}
+
+fn refusal(why: String) -> ApiError {
+    ApiError::new(StatusCode::CONFLICT, "refused", why)
 }
 
 /// A name stands for those of its IDs that do not answer, since its machine may have joined again with an empty disk.
@@ -26,16 +60,21 @@ pub async fn rebuild(node: &Operator, names: &[String]) -> Result<Abandoned, Api
     let view = node.view.borrow().clone();
     let named = || hosts(&view).filter(|it| names.contains(&it.profile.name));
     let probe = async |it| (!tell(node, it, LastResort::Rebuild(Vec::new())).await).then_some(it);
-    let lost = Vec::from_iter(join_all(named().map(probe)).await.into_iter().flatten());
+    let (lost, visit) = tokio::join!(join_all(named().map(probe)), node.gauges.archiver.visit_notes(None));
+    let lost = Vec::from_iter(lost.into_iter().flatten());
     if let Some(name) = names.iter().find(|&name| lost.iter().all(|it| it.profile.name != *name)) {
         return Err(match named().any(|it| it.profile.name == *name) {
-            true => {
-                ApiError::new(StatusCode::CONFLICT, "refused", format!("{name} is running with its disk"))
-            }
+            true => refusal(format!("{name} is running with its disk")),
             false => {
                 ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("no node {name} holds shards"))
             }
         });
+    }
+    if !visit.has_reached_a_store() {
+        let stores = visit.silent.join(" or ");
+        return Err(refusal(format!(
+            "only the archive says whether witnesses were abandoned. Bring back {stores}"
+        )));
     }
     let lost = Vec::from_iter(lost.iter().map(|it| it.id));
     Ok(tell_all(node, hosts(&view).filter(|it| !lost.contains(&it.id)), LastResort::Rebuild(lost.clone()))
@@ -75,7 +114,7 @@ async fn draw_up(node: &Operator, witnesses: &Witnesses, names: &[String]) -> Re
         witnesses.all.iter().find(|it| it.profile.name == *name).map(|it| it.id).ok_or_else(unknown)
     };
     let (gone, mut survivors) = (names.iter().map(find).collect::<Result<Vec<_>, _>>()?, Vec::new());
-    let refused = |why: String| Err(ApiError::new(StatusCode::CONFLICT, "refused", why));
+    let refused = |why: String| Err(refusal(why));
     let asking =
         witnesses.present().map(async |it| Some((it, node.witnesses.client.status(it.id).await.ok()?)));
     for (witness, status) in join_all(asking).await.into_iter().flatten() {
@@ -85,7 +124,6 @@ async fn draw_up(node: &Operator, witnesses: &Witnesses, names: &[String]) -> Re
                 return refused(format!("a restore has retired {name}, and replaced this cluster"));
             }
             _ if gone.contains(&id) => return refused(format!("{name} is running; stop it for good first")),
-            // Only the archive can tell it of a restore that has retired the others.
             Standing::Unchecked => return refused(format!("{name} has yet to read the archive")),
             Standing::Checked => {
                 survivors.push(WitnessStart { id, disk: status.disk, incarnation: status.incarnation })

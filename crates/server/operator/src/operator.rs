@@ -70,7 +70,7 @@ impl Operator {
     }
 }
 
-/// What only the metrics read.
+/// What the metrics read.
 pub struct Gauges {
     pub started: Instant,
     pub memory_limit_bytes: Box<dyn Fn() -> u64 + Send + Sync>,

@@ -249,7 +249,7 @@ async fn abandon(
     headers: HeaderMap,
     request: JsonParam<AbandonWitnesses>,
 ) -> Result<Json<Abandoned>> {
-    crate::abandon::abandon(&node, &proven(&node, &headers, request)?.witnesses).await.map(Json)
+    crate::abandon::abandon(&node, &proven(&node, &headers, request)?).await.map(Json)
 }
 
 async fn rebuild(

@@ -8,6 +8,7 @@
 //! | [`ranks`] | If they meet, is there one history, with terms and ranks and any count of marks? |
 //! | [`group`] | Do replicas keep what was acked, and can their group always commit again? |
 //! | [`family`] | Do a new shard and a restore find the right witnesses, after splits and changes of trio? |
+//! | [`notes`] | Does one history serve the ledger, whatever restores, abandonments and rebuilds overlap? |
 //! | [`revocation`] | Can a token pay once `revoke` has returned, through nodes that have not heard of that? |
 //! | [`cold_start`] | Does a shard that has gone back with its witnesses notice what the archive knows? |
 //!
@@ -18,6 +19,7 @@ pub mod cold_start;
 pub mod family;
 pub mod group;
 mod log;
+pub mod notes;
 pub mod numbers;
 pub mod ranks;
 pub mod revocation;

@@ -1,19 +1,18 @@
 //! `tollgate restore plan`: retires the old cluster, and says what a restore will keep and lose.
 
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tollgate_directory::Settings;
 use tollgate_payment::Address;
 use tollgate_pki::Authority;
-use tollgate_restore::{Choice, OldCluster, OldEpoch, Plan, Testimony};
-use tollgate_witness::ClusterId;
+use tollgate_restore::{Choice, OldAdmin, OldCluster, OldEpoch, Plan, Statements, Succession, Testimony};
 
 use super::{Files, PlanFile, add_followers, open_all};
+use crate::folders::{SHARED_SETTINGS, read_table, write_text};
 use crate::follow::{FollowerStore, parse_option};
-use crate::{
-    audit::saved_issuer, feed::parse_time, folders::write_text, stores::StoreArgs, witness_addresses,
-};
+use crate::{audit::saved_issuer, feed::parse_time, stores::StoreArgs, witness_addresses};
 
 /// Work out what a restore keeps and loses, and write that plan for your approval
 ///
@@ -27,6 +26,13 @@ pub struct Args {
     /// State that no old node runs or ever will, if too few witnesses can be retired. A false statement can spend a coin twice
     #[arg(long)]
     old_cluster_is_stopped: bool,
+    /// State that the stores and witnesses which do not answer are destroyed, and hide no other restore and no abandonment. A false
+    /// statement can spend a coin twice
+    #[arg(long)]
+    nothing_else_survives: bool,
+    /// State that no cluster runs, or ever will, from the earlier plan that a refusal has given this name. It may be repeated
+    #[arg(long, value_name = "NAME", requires = "nothing_else_survives")]
+    give_up_plan: Vec<String>,
     /// Plan a rehearsal, which leaves the cluster running and only reads its archive
     #[arg(long, conflicts_with_all = ["retire", "old_cluster_is_stopped"])]
     drill: bool,
@@ -85,39 +91,38 @@ pub async fn run(args: Args) -> Result<()> {
         Plan::make(&old, (old_cluster, testimony), choice, &args.files.scratch).await
     };
 
-    let mut testimony = if args.drill { Testimony::default() } else { hear(&args, &old, false).await? };
-    let can_succeed = args.old_cluster_is_stopped || testimony.check_quorums().is_ok();
-    if args.retire && can_succeed && !testimony.are_retired() {
-        eprintln!("Checking that the archive can be restored, before anything is retired.");
-        let plan = make(OldCluster::LeftRunning, &testimony).await?;
-        plan.check_coins(&old, &args.files.scratch).await?;
-        eprintln!("Retiring the old cluster's witnesses...");
-        testimony = hear(&args, &old, true).await?;
-    }
-    testimony.silent.iter().for_each(|witness| eprintln!("No answer from the witness at {witness}."));
-    let old_cluster = match testimony.check_retired() {
-        _ if args.drill => OldCluster::LeftRunning,
-        _ if args.old_cluster_is_stopped => OldCluster::StatedStopped,
-        Ok(()) => OldCluster::Retired,
-        Err(_) if testimony.check_quorums().is_ok() && !args.retire => {
-            println!("{}", make(OldCluster::Retired, &testimony).await?);
+    let plan = if args.drill {
+        make(OldCluster::LeftRunning, &Testimony::default()).await?
+    } else {
+        let stated = Statements {
+            old_cluster_is_stopped: args.old_cluster_is_stopped,
+            nothing_else_survives: args.nothing_else_survives,
+            given_up_plans: args.give_up_plan.clone(),
+        };
+        let admin = old_admin(&args.stores.admin_dir, args.witnesses.clone())?;
+        let mut succession = Succession::look(&old, args.stores.names()?, admin, stated).await?;
+        let old_cluster =
+            if args.old_cluster_is_stopped { OldCluster::StatedStopped } else { OldCluster::Retired };
+        let plan = if succession.testimony().are_retired() {
+            let plan = make(old_cluster, succession.testimony()).await?;
+            succession.take_over().await.map(|()| plan)?
+        } else if args.retire || args.old_cluster_is_stopped {
+            eprintln!("Checking that the archive can be restored, before anything is retired.");
+            let trial = make(OldCluster::LeftRunning, succession.testimony()).await?;
+            trial.check_coins(&old, &args.files.scratch).await?;
+            succession.take_over().await?;
+            make(old_cluster, succession.testimony()).await?
+        } else {
+            println!("{}", make(old_cluster, succession.testimony()).await?);
             println!("Nothing has changed. To stop the old cluster for good and write a plan, add --retire.");
             return Ok(());
+        };
+        if old_cluster == OldCluster::Retired {
+            old.write_marks(&succession.testimony().last_marks()).await?;
         }
-        Err(why) => bail!(
-            "nothing proves that the old cluster is stopped: {why}. Start its witnesses and give --retire. If they are \
-             lost, stop every old node for good and give --old-cluster-is-stopped"
-        ),
+        plan
     };
-    let file =
-        PlanFile { stores: args.stores.settings()?, followers, plan: make(old_cluster, &testimony).await? };
-    if !testimony.is_empty() {
-        let (authority, cluster) = old_cluster_of(&args, &old)?;
-        testimony.announce(&authority, cluster, &args.stores.names()?.into_iter().collect()).await?;
-    }
-    if old_cluster == OldCluster::Retired {
-        old.write_marks(&testimony.last_marks()).await?;
-    }
+    let file = PlanFile { stores: args.stores.settings()?, followers, plan };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };
@@ -136,20 +141,14 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn hear(args: &Args, old: &OldEpoch, retires: bool) -> Result<Testimony> {
-    let (admin, mut addresses) = (&args.stores.admin_dir, args.witnesses.clone());
+fn old_admin(folder: &Path, mut addresses: Vec<String>) -> Result<OldAdmin> {
     if addresses.is_empty() {
-        addresses.extend(witness_addresses::read(admin)?.into_values());
+        addresses.extend(witness_addresses::read(folder)?.into_values());
     }
-    if addresses.is_empty() {
-        return Ok(Testimony::default());
-    }
-    let (authority, cluster) = old_cluster_of(args, old)?;
-    Ok(Testimony::gather(&authority, cluster, &addresses, retires).await)
-}
-
-fn old_cluster_of(args: &Args, old: &OldEpoch) -> Result<(Authority, ClusterId)> {
-    let authority = Authority::load(&args.stores.admin_dir)
-        .context("only the old cluster's --admin-dir can reach its witnesses")?;
-    Ok((authority, ClusterId { ledger: old.ledger(), epoch: old.number() }))
+    let authority = (!addresses.is_empty()).then(|| Authority::load(folder)).transpose();
+    let authority = authority.context("only the old cluster's --admin-dir can reach its witnesses")?;
+    let path = folder.join(SHARED_SETTINGS);
+    let settings = path.try_exists()?.then(|| read_table(&path)).transpose()?.unwrap_or_default();
+    let mirrors = settings.get("archive_mirrors").and_then(toml::Value::as_array).map_or(0, Vec::len);
+    Ok(OldAdmin { witnesses: authority.map(|it| (it, addresses)), stores: 1 + mirrors })
 }

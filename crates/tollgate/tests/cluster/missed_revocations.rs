@@ -41,7 +41,7 @@ async fn assert_powerless(cluster: &TestCluster, node: usize, token: &str) {
     first_answer(async || thief.credentials().await).await;
     let stranger = Authority::generate().unwrap();
     for authority in [None, Some(&stranger)] {
-        let abandon = thief.declare(&AbandonWitnesses { witnesses: Vec::new() }, authority).await;
+        let abandon = thief.declare(&AbandonWitnesses::default(), authority).await;
         let rebuild = thief.declare(&LostNodes { nodes: Vec::new() }, authority).await;
         for code in [code(abandon), code(rebuild)] {
             assert!(code == "proof_needed" || code == "credential_revoked", "{code}");

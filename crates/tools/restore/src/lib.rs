@@ -1,6 +1,6 @@
 //! The way back from a disaster: a new cluster, in a new epoch of the archive. `docs/upgrade-and-restore.md` is its manual.
 //!
-//! 1. [`Testimony`] retires the old cluster's witnesses, and learns from their marks how far each shard had got.
+//! 1. [`Succession`] rules out a rival, and retires the old cluster's witnesses. Their [`Testimony`] says how far each shard had got.
 //! 2. [`OldEpoch::salvage`] stores the payments that a surviving disk has, and the archive may lack. A [`Follower`] has
 //!    been doing the same from the feed.
 //! 3. [`Plan::make`] chooses the payments that are kept, and lists what is lost. It writes nothing.
@@ -28,6 +28,7 @@ mod ranges;
 mod report;
 mod retirement;
 mod salvage;
+mod succession;
 mod survivors;
 
 pub use complete::Contents;
@@ -38,3 +39,4 @@ pub use old_epoch::OldEpoch;
 pub use plan::{Choice, OldCluster, Plan};
 pub use retirement::Testimony;
 pub use salvage::{Salvaged, SalvagedDisk};
+pub use succession::{OldAdmin, Statements, Succession};

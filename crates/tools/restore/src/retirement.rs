@@ -3,15 +3,17 @@
 //! A group commits nothing more once a quorum of its own roster has retired, and that quorum has a mark of all that it
 //! has committed. Any two witnesses would not do, since one may have an old disk and the other may have lagged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tollgate_multiraft::LastMarks;
 use tollgate_pki::Authority;
 use tollgate_topology::{GroupId, IdRange, Incarnation};
-use tollgate_witness::{ClusterId, admit_restore, read_marks, retire};
-use tollgate_witness_rules::{Bounds, DiskId, Mark, Roster, Standing, WitnessStart};
+use tollgate_witness::{ClusterId, read_marks, retire};
+use tollgate_witness_rules::{
+    Abandonment, Bounds, DiskId, Mark, Quorum, Roster, Standing, WitnessId, WitnessStart,
+};
 
 use crate::ranges::cover_all;
 
@@ -21,6 +23,8 @@ pub struct Testimony {
     replies: Vec<Reply>,
     /// The address of each witness that did not answer, with the reason.
     pub silent: Vec<String>,
+    /// All that the stores have a note of.
+    pub(crate) abandonments: Vec<Abandonment>,
 }
 
 struct Reply {
@@ -66,32 +70,17 @@ impl Testimony {
         testimony
     }
 
-    /// Tells each witness that has answered of a plan from these `stores`. It fails if one knows of a plan that has none of
-    /// them, since each could then found a cluster without seeing the other's claim.
-    pub async fn announce(
-        &self,
-        authority: &Authority,
-        cluster: ClusterId,
-        stores: &BTreeSet<String>,
-    ) -> Result<()> {
-        for Reply { address, .. } in &self.replies {
-            let rival = admit_restore(authority, cluster, address, stores.clone()).await;
-            if let Some(rival) =
-                rival.with_context(|| format!("the witness at {address} no longer answers"))?
-            {
-                bail!(
-                    "another restore has been planned from {}, and may have founded a cluster. Name one of its stores \
-                     too. If they are lost, and no such cluster runs or ever will, stop the old nodes and witnesses and give \
-                     --old-cluster-is-stopped",
-                    Vec::from_iter(rival).join(" and ")
-                );
-            }
-        }
-        Ok(())
+    /// Of those that have answered.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.replies.iter().map(|it| it.address.as_str())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.replies.is_empty()
+    /// Whether a witness that has run all the while has other marks than it had.
+    pub(crate) fn has_moved_on_from(&self, earlier: &Self) -> bool {
+        let has_moved = |now: &Reply| {
+            earlier.replies.iter().any(|it| it.incarnation == now.incarnation && it.marks != now.marks)
+        };
+        self.replies.iter().any(has_moved)
     }
 
     /// Fails unless the old cluster can commit nothing more, and these marks cover all that it has.
@@ -117,24 +106,33 @@ impl Testimony {
         );
         for (group, marks) in self.latest_marks() {
             for roster in marks.iter().flat_map(|mark| mark.successor.iter().chain([&mark.roster])) {
-                let starts = self.starts_in(roster);
-                let are_enough = are_all_marked || starts.len() == roster.seats.len();
-                ensure!(
-                    are_enough && roster.is_quorum(starts.iter().map(|start| (*start, Standing::Checked))),
-                    "group {group} needs more of its witnesses: most of them if those have not restarted, and otherwise all"
-                );
+                self.check_roster(group, roster, !are_all_marked)?;
             }
         }
         Ok(())
     }
 
+    fn check_roster(&self, group: GroupId, roster: &Roster, needs_all: bool) -> Result<()> {
+        let quorum = Quorum { in_force: None, earlier: &self.abandonments };
+        let keepers =
+            Option::<Vec<_>>::from_iter(quorum.sole_keepers(roster).map(|it| self.start_on(it.id, it.disk)));
+        let keepers = keepers.with_context(|| {
+            format!("group {group} needs the witnesses that went on when others were abandoned")
+        })?;
+        let seated = Vec::from_iter(roster.seats.iter().filter_map(|seat| self.start_on(seat.id, seat.disk)));
+        ensure!(
+            (!needs_all || seated.len() == roster.seats.len())
+                && quorum
+                    .is_met(roster, seated.iter().chain(&keepers).map(|start| (*start, Standing::Checked))),
+            "group {group} needs more of its witnesses: most of them if those have not restarted, and otherwise all"
+        );
+        Ok(())
+    }
+
     /// A witness does not know its ID, so it is known by its disk.
-    fn starts_in(&self, roster: &Roster) -> Vec<WitnessStart> {
-        let starts = roster.seats.iter().filter_map(|seat| {
-            let reply = self.replies.iter().find(|reply| reply.disk == seat.disk)?;
-            Some(WitnessStart { id: seat.id, disk: seat.disk, incarnation: reply.incarnation })
-        });
-        starts.collect()
+    fn start_on(&self, id: WitnessId, disk: DiskId) -> Option<WitnessStart> {
+        let reply = self.replies.iter().find(|reply| reply.disk == disk)?;
+        Some(WitnessStart { id, disk, incarnation: reply.incarnation })
     }
 
     /// Any one mark may be that of a leader that lost. So this takes the highest bounds and the narrowest range.
@@ -177,7 +175,7 @@ impl Testimony {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_witness_rules::{Seat, WitnessId};
+    use tollgate_witness_rules::Seat;
 
     use super::*;
 
@@ -211,7 +209,7 @@ mod tests {
             is_retired: true,
             marks: vec![(GroupId::shard(0, 0), mark.clone())],
         };
-        Testimony { replies: replies.iter().map(reply).collect(), silent: Vec::new() }
+        Testimony { replies: replies.iter().map(reply).collect(), ..Testimony::default() }
     }
 
     #[test]

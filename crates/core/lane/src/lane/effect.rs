@@ -52,4 +52,6 @@ pub enum LaneEffect {
     Inspected(u64, Option<Box<Inspection>>),
     Located(u64, RecordPlace),
     Abandoned(u64),
+    /// An operator has declared these nodes lost. It is answered by [`crate::LaneEvent::Rebuild`], once the archive has been read.
+    PrepareRebuild(Vec<tollgate_topology::NodeId>),
 }

@@ -10,7 +10,7 @@ use tollgate_payment::PaymentId;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, GroupChange, GroupId, NodeId, Now, OwnSlowness};
 use tollgate_validator::ArchiveAnswer;
-use tollgate_witness_rules::{LastResort, MarkReply};
+use tollgate_witness_rules::{Abandonment, LastResort, MarkReply};
 
 use super::Lane;
 use crate::clocks::Machine;
@@ -31,6 +31,8 @@ pub enum LaneEvent {
     Inspect(u64, NodeId, GroupId),
     /// Passes an operator's statement to a node.
     Abandon(u64, NodeId, LastResort),
+    /// The lost nodes, and every abandonment that the archive has a note of.
+    Rebuild(Vec<NodeId>, Vec<Abandonment>),
     /// Asks the payment's home where its record is.
     Locate(u64, PaymentId, HomeReplica),
     /// It is ignored unless this lane leads the group. The directory's orders are handled the same way.
@@ -83,6 +85,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::Abandon(tag, node, resort) => {
                 self.outbox.push((node, LaneMessage::Abandon { lane: 0, asker, tag, resort: resort.into() }))
             }
+            LaneEvent::Rebuild(lost, abandonments) => self.host.rebuild_without(&lost, abandonments),
             LaneEvent::Locate(tag, payment, whom) => {
                 self.locate(now, LocateCaller { asker, tag }, payment, whom)
             }

@@ -28,7 +28,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(
                     &mut self.io,
-                    Answer { from: reply.from, standing: reply.standing, token, mark },
+                    Answer { from: reply.from, standing: reply.standing, token, mark, is_veto: false },
                 );
             }
         }
@@ -48,7 +48,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     /// Lets groups that have no majority without these nodes go on without them. It lasts until they speak, or this process ends.
-    pub fn rebuild_without(&mut self, lost: &[NodeId]) {
+    /// The caller must give every abandonment that any node has ever taken.
+    pub fn rebuild_without(&mut self, lost: &[NodeId], abandonments: Vec<Abandonment>) {
+        self.io.witnesses.note_earlier_abandonments(abandonments);
         self.io.lost_nodes.extend(lost.iter().filter(|&&node| node != self.io.node));
     }
 

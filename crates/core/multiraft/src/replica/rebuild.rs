@@ -2,7 +2,8 @@
 //!
 //! An operator names the lost nodes. The survivor then answers for their replicas: they vote for it, and acknowledge whatever it has
 //! synced. Real replicas that forget all they hear would do the same, and the witnesses withstand those. So the survivor cannot seal
-//! unless its log is complete, and a false statement costs only time.
+//! unless its log is complete, and a false statement costs only time. Witnesses that were once abandoned may lack marks, so its
+//! [quorum](tollgate_witness_rules::Quorum) must include those that went on without them.
 //!
 //! As leader it removes the lost members by ordinary entries, which are applied only once their marks are chosen. The planner then
 //! adds new ones. A shard takes no request while it has only one copy.
@@ -27,8 +28,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         members.into_iter().flat_map(|it| it.voters()).filter(|id| lost.contains(&id.node)).collect()
     }
 
-    pub(super) fn answer_for_the_lost(&mut self, io: &HostContext<D>) {
+    pub(super) fn answer_for_the_lost(&mut self, io: &mut HostContext<D>) {
         let missed = self.missed_voters(&io.lost_nodes);
+        let is_unproven =
+            !self.is_serving() && (!missed.is_empty() || self.alone_in_term == self.raft.term());
+        io.witnesses.set_rebuilding(self.group, is_unproven);
         // It would delete itself, and may have the only copy.
         let removes_it =
             |entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);

@@ -13,6 +13,8 @@ pub(crate) struct Answer {
     pub standing: Standing,
     pub token: u64,
     pub mark: Option<Mark>,
+    /// Set if the log lacks the mark, and no other witness's higher rank may bury it.
+    pub is_veto: bool,
 }
 
 pub(super) struct Canvass {
@@ -115,9 +117,9 @@ impl Canvass {
     ) -> bool {
         let eligible =
             self.answers.iter().filter(|it| roster.names(it.from) || self.known.contains(&it.from));
-        contacts.is_quorum(
+        contacts.quorum(self.group).is_met(
             roster,
-            eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing)),
+            eligible.filter(|it| !it.is_veto && counts(it.mark.as_ref())).map(|it| (it.from, it.standing)),
         )
     }
 }

@@ -1,12 +1,12 @@
 //! What the replicas of one host share of the witnesses: the next batch for each, who last answered, and who may stand in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Incarnation, Now};
+use tollgate_topology::{GroupId, Incarnation, Now};
 use tollgate_witness_rules::{
-    Abandonment, Roster, Seat, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
+    Abandonment, Quorum, Roster, Seat, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
 };
 
 use super::{WitnessContact, WitnessWait};
@@ -19,6 +19,10 @@ pub(crate) struct Contacts {
     /// The spares that may stand in for each witness, the best first.
     spares: StandIns,
     abandonment: Abandonment,
+    /// All that the archive showed when a rebuild was ordered.
+    earlier_abandonments: Vec<Abandonment>,
+    /// The groups whose replica here stands with the votes of lost nodes.
+    rebuilding: BTreeSet<GroupId>,
 }
 
 #[derive(Default)]
@@ -127,17 +131,24 @@ impl Contacts {
         Some(self.answering(now, witness).filter(|it| it.1 != Standing::Retired)?.0)
     }
 
-    pub fn is_quorum(
-        &self,
-        roster: &Roster,
-        starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone,
-    ) -> bool {
-        roster.is_quorum(starts.clone()) || self.abandonment.is_quorum(roster, starts)
+    pub fn quorum(&self, group: GroupId) -> Quorum<'_> {
+        let earlier = if self.rebuilding.contains(&group) { &self.earlier_abandonments[..] } else { &[] };
+        Quorum { in_force: Some(&self.abandonment), earlier }
+    }
+
+    pub fn note_earlier_abandonments(&mut self, mut abandonments: Vec<Abandonment>) {
+        abandonments.retain(|it| !self.earlier_abandonments.contains(it));
+        self.earlier_abandonments.extend(abandonments);
+    }
+
+    pub fn set_rebuilding(&mut self, group: GroupId, is_rebuilding: bool) {
+        _ = if is_rebuilding { self.rebuilding.insert(group) } else { self.rebuilding.remove(&group) };
     }
 
     /// Whether those that answer are a quorum.
     pub fn reach(&self, now: Now, roster: &Roster) -> bool {
-        self.is_quorum(roster, roster.seats.iter().filter_map(|seat| self.answering(now, seat.id)))
+        let answering = roster.seats.iter().filter_map(|seat| self.answering(now, seat.id));
+        Quorum { in_force: Some(&self.abandonment), earlier: &[] }.is_met(roster, answering)
     }
 
     /// Whether a quorum must now rest on disks, since most of the named starts have ended. A founding roster has hidden no payment.

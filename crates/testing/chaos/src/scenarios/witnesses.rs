@@ -156,7 +156,7 @@ async fn abandon_on_alarm(harness: &mut Harness, nodes: &[usize]) -> Result<()> 
         harness.wait(0.2).await;
     }
     harness.note(format_args!("the operator abandons the witnesses' earlier starts"));
-    let statement = AbandonWitnesses { witnesses: Vec::new() };
+    let statement = AbandonWitnesses::default();
     let authority = tollgate_pki::Authority::load(&harness.cluster.admin_dir())?;
     while !admin.declare(&statement, Some(&authority)).await.is_ok_and(|it| it.silent_nodes.is_empty()) {
         ensure!(began.elapsed() < STOPS_WITHIN, "the nodes do not take the operator's statement");

@@ -6,7 +6,7 @@ use std::{mem, time::Duration};
 use tollgate_multiraft::{ReplicaStatus, ReplicaTuning};
 use tollgate_sim::DiskImage;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, Incarnation, NodeId, Route};
-use tollgate_witness_rules::{DiskId, Mark, Record, Witness, WitnessId, WitnessStart};
+use tollgate_witness_rules::{Abandonment, DiskId, Mark, Record, Witness, WitnessId, WitnessStart};
 
 use crate::process::{Input, Layout, Memory, Packet, Process, SHARD, STEP};
 
@@ -43,6 +43,8 @@ pub struct Cluster {
     /// A process that may have applied another history.
     pub unchecked: Option<Name>,
     pub exited: Vec<(Name, DiskImage)>,
+    /// As the archive's notes have them.
+    pub abandonments: Vec<Abandonment>,
     layout: Layout,
     last_start: u64,
 }
@@ -71,6 +73,7 @@ impl Cluster {
             history: BTreeMap::new(),
             unchecked: None,
             exited: Vec::new(),
+            abandonments: Vec::new(),
             layout,
             last_start: seed << 32,
         };

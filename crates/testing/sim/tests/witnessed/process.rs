@@ -37,7 +37,7 @@ pub enum Input {
     Order(GroupChange),
     Hearsay(Membership),
     Abandon(Abandonment),
-    Rebuild(Vec<NodeId>),
+    Rebuild(Vec<NodeId>, Vec<Abandonment>),
     Spares(Vec<StandIn>),
 }
 
@@ -106,7 +106,7 @@ impl Process {
             Input::Order(order) => self.host.order(self.now, order),
             Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
             Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),
-            Input::Rebuild(lost) => self.host.rebuild_without(&lost),
+            Input::Rebuild(lost, abandonments) => self.host.rebuild_without(&lost, abandonments),
             Input::Spares(spares) => {
                 self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
             }

@@ -105,3 +105,58 @@ fn a_survivor_that_lags_does_not_disturb_partners_that_are_only_cut_off() {
     assert_eq!(cluster.term('a'), term, "the majority has lost its leader");
     assert!(cluster.commits_within(1.0, SHARD, "y"));
 }
+
+/// Only `a`, `b` and the third witness know of "x". The other two witnesses have paused, and have been abandoned.
+fn commit_without_two_witnesses() -> Cluster {
+    let mut cluster = Cluster::form();
+    let paused = ['1', '2'].map(|name| cluster.witnesses.remove_entry(&name).unwrap());
+    cluster.run(0.1);
+    cluster.abandon();
+    cluster.commit("w");
+    cluster.order(cluster.leaders(SHARD)[0], SHARD, ChangeKind::Lead(node('a')));
+    cluster.run(1.0);
+    cluster.only("ab3", "3");
+    cluster.commit("x");
+    cluster.witnesses.extend(paused);
+    cluster.in_flight.clear();
+    cluster
+}
+
+#[test]
+fn witnesses_that_were_abandoned_cannot_vouch_for_a_survivor() {
+    for side in ["c12", "c123"] {
+        let mut cluster = commit_without_two_witnesses();
+        cluster.restart('c');
+        cluster.only(side, "123");
+        cluster.rebuild("ab");
+        assert!(!cluster.commits_within(10.0, SHARD, "y"));
+        cluster.heal();
+        cluster.commit("y");
+        assert!(has_voters(&cluster, 'a', SHARD, "abc"));
+    }
+}
+
+#[test]
+fn nor_can_they_once_they_have_a_later_leaders_seals() {
+    let mut cluster = commit_without_two_witnesses();
+    "abc".chars().for_each(|name| cluster.restart(name));
+    cluster.only("ac a12", "");
+    cluster.until(|cluster| cluster.has_won('a'));
+    cluster.seal('a', "12");
+    cluster.only("c123", "123");
+    cluster.rebuild("ab");
+    assert!(!cluster.commits_within(10.0, SHARD, "y"));
+    cluster.heal();
+    cluster.commit("y");
+}
+
+#[test]
+fn a_complete_survivor_goes_on_beside_witnesses_that_were_abandoned() {
+    let mut cluster = commit_without_two_witnesses();
+    cluster.kill("ac");
+    cluster.restart('b');
+    cluster.heal();
+    cluster.rebuild("ac");
+    cluster.until(|cluster| has_voters(cluster, 'b', SHARD, "b"));
+    assert!(cluster.holds('b', SHARD, "x"));
+}

@@ -134,7 +134,8 @@ impl Search {
             10 | 11 => self.take_a_node_back(kind == 10)?,
             12 if self.forgetful == Forgetful::AllNodes && self.random.random_ratio(1, 2) => {
                 let others = self.nodes.iter().map(|&it| node(it)).collect();
-                self.cluster.at(name).take(Input::Rebuild(others));
+                let abandonments = self.cluster.abandonments.clone();
+                self.cluster.at(name).take(Input::Rebuild(others, abandonments));
             }
             12 => {
                 let hangs = [0; 2].map(|_| self.random.random_ratio(1, 4));

@@ -74,12 +74,14 @@ impl Cluster {
     pub fn abandon(&mut self) {
         let gone = ('1'..='6').filter(|name| !self.witnesses.contains_key(name)).map(witness).collect();
         let survivors = self.witnesses.values().map(|it| it.identity()).collect();
-        self.tell_all(Input::Abandon(Abandonment { gone, survivors }));
+        let abandonment = Abandonment { gone, survivors };
+        self.abandonments.push(abandonment.clone());
+        self.tell_all(Input::Abandon(abandonment));
     }
 
     /// Tells every process that these nodes are lost.
     pub fn rebuild(&mut self, lost: &str) {
-        self.tell_all(Input::Rebuild(lost.chars().map(node).collect()));
+        self.tell_all(Input::Rebuild(lost.chars().map(node).collect(), self.abandonments.clone()));
     }
 
     /// Only 6 shares a zone with the others.

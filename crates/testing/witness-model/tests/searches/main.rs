@@ -3,6 +3,7 @@
 mod cold_start;
 mod family;
 mod group;
+mod notes;
 mod numbers;
 mod ranks;
 mod revocation;

@@ -162,7 +162,10 @@ async fn a_gap_or_damage_retires_nothing_and_a_drill_changes_nothing() {
     assert_says(try_plan(folder, "").unwrap(), "Nothing has changed");
 
     drill.local.cut_power();
-    let flags = format!("--old-cluster-is-stopped --archive {}", drill.local.archive_dir().display());
+    let flags = format!(
+        "--old-cluster-is-stopped --nothing-else-survives --archive {}",
+        drill.local.archive_dir().display()
+    );
     assert_says(disaster.plan(&flags).refusal(&[real[2]]), "a drill's copy");
 }
 

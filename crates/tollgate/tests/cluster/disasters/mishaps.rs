@@ -64,7 +64,8 @@ async fn a_restore_that_died_while_it_wrote_the_epoch_is_run_again() {
     let (stores, coins) = (old.local.archive_dirs(), old.coins(1).await);
     wait_until_archived(&stores).await;
     old.local.cut_power();
-    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped --archive archive");
+    let plan =
+        Plan::make(old.local.dir(), "--old-cluster-is-stopped --archive archive --nothing-else-survives");
     fs::create_dir(stores[0].join("epochs/000001")).unwrap();
     fs::write(stores[0].join("epochs/000001/epoch.json#1"), "{").unwrap();
 

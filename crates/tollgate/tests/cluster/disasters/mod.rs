@@ -9,6 +9,7 @@ mod issuers;
 mod losses;
 mod mishaps;
 mod old_archives;
+mod one_history;
 mod stores;
 mod under_load;
 mod wallets;

@@ -1,0 +1,127 @@
+//! The notes through which restores, abandonments and rebuilds learn of each other. The archive's stores keep them for good.
+//!
+//! A command writes its note and then reads, so of two that share a store at least one sees the other.
+//!
+//! 1. The nodes list each store that they come to believe, and give it the earlier notes. No store leaves that list.
+//! 2. An abandonment visits every listed store, and is refused if one shows a plan.
+//! 3. A plan visits every listed store, or else one of them and a [quorum](crate::Quorum) of each group's witnesses.
+//! 4. A plan is refused if a store or a witness shows another with which it shares no store.
+//!
+//! Where those are out of reach, only an operator's word that nothing else survives can stand in. It overrules no note.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Abandonment;
+
+/// Names one store, wherever it is mounted. A copy of it has another.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoreId(pub String);
+
+/// Each with its location, which is only for messages.
+pub type Stores = BTreeMap<StoreId, String>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    /// The nodes have used these.
+    Stores(Stores),
+    Plan(PlannedStores),
+    Abandonment(Abandonment),
+}
+
+/// What some stores hold together.
+#[derive(Debug, Clone, Default)]
+pub struct Notes {
+    /// The stores that were read.
+    pub visited: Stores,
+    pub all: Vec<Note>,
+    /// Whether one has any other trace of a restore.
+    pub has_restore_begun: bool,
+}
+
+impl FromIterator<Self> for Notes {
+    fn from_iter<I: IntoIterator<Item = Self>>(parts: I) -> Self {
+        let mut notes = Self::default();
+        for part in parts {
+            notes.visited.extend(part.visited);
+            notes.has_restore_begun |= part.has_restore_begun;
+            for note in part.all {
+                if !notes.all.contains(&note) {
+                    notes.all.push(note);
+                }
+            }
+        }
+        notes
+    }
+}
+
+impl Notes {
+    /// It is empty if only nodes of the release 9b92fcfe, or older ones, have used the stores.
+    pub fn listed_stores(&self) -> Stores {
+        let lists =
+            self.all.iter().filter_map(|note| if let Note::Stores(it) = note { Some(it) } else { None });
+        lists.flat_map(Stores::clone).collect()
+    }
+
+    /// Where each listed store was that has not been read.
+    pub fn unvisited(&self) -> Vec<String> {
+        let stores = self.listed_stores().into_iter().filter(|(id, _)| !self.visited.contains_key(id));
+        stores.map(|(_, location)| location).collect()
+    }
+
+    /// Whether all that were read are copies which no node has used, and so may lack any note.
+    pub fn are_from_copies(&self) -> bool {
+        let listed = self.listed_stores();
+        !listed.is_empty() && !self.visited.keys().any(|id| listed.contains_key(id))
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = &PlannedStores> {
+        self.all.iter().filter_map(|note| if let Note::Plan(it) = note { Some(it) } else { None })
+    }
+
+    pub fn show_a_restore(&self) -> bool {
+        self.has_restore_begun || self.plans().next().is_some()
+    }
+
+    pub fn abandonments(&self) -> Vec<Abandonment> {
+        let of = |note: &Note| if let Note::Abandonment(it) = note { Some(it.clone()) } else { None };
+        self.all.iter().filter_map(of).collect()
+    }
+}
+
+/// A plan's stores, as the texts that [a witness compares](crate::Witness::admit_restore): `#ID` and `#ID LOCATION` for each. A plan
+/// of the release 9b92fcfe has only the locations.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedStores(pub BTreeSet<String>);
+
+impl PlannedStores {
+    pub fn of(stores: &Stores) -> Self {
+        Self(stores.iter().flat_map(|(StoreId(id), at)| [format!("#{id}"), format!("#{id} {at}")]).collect())
+    }
+
+    pub fn includes_one_of(&self, stores: &Stores) -> bool {
+        stores.iter().any(|(StoreId(id), at)| match self.locations_by_id().next() {
+            Some(_) => self.0.contains(&format!("#{id}")),
+            None => self.0.contains(at),
+        })
+    }
+
+    /// What an operator calls the plan.
+    pub fn name(&self) -> &str {
+        self.0.first().map_or("", |text| text.trim_start_matches('#'))
+    }
+
+    fn locations_by_id(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter_map(|text| Some(text.strip_prefix('#')?.split_once(' ')?.1))
+    }
+}
+
+impl fmt::Display for PlannedStores {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let plain = self.0.iter().map(String::as_str).filter(|text| !text.starts_with('#'));
+        Vec::from_iter(BTreeSet::from_iter(self.locations_by_id().chain(plain))).join(" and ").fmt(f)
+    }
+}

@@ -1,0 +1,158 @@
+//! One store's ID, and its [notes](tollgate_witness_rules::Notes) of one epoch.
+//!
+//! The ID lies in a file that is named after the store's [stamp](Archive::identity), so a copy of the store has none. The stamp
+//! itself would not do, since two buckets that are made in one second share it.
+
+use std::time::SystemTime;
+
+use futures::{TryStreamExt, future::try_join_all};
+use sha2::{Digest, Sha256};
+use tollgate_archive_rules::names;
+use tollgate_witness_rules::{Note, Notes, PlannedStores, Record, StoreId};
+
+use crate::archive::{decode_json, encode_json};
+use crate::{Archive, Error, RestoreClaims, Result, Tails, WitnessCopy};
+
+pub struct Notebook<'a> {
+    archive: &'a Archive,
+    location: String,
+    stamp: String,
+    /// Its ID, unless somebody stores another first.
+    proposed_id: StoreId,
+}
+
+impl<'a> Notebook<'a> {
+    /// It writes nothing. If the store has no ID yet, one is made from `seed`. All who may race to store it should give the same
+    /// seed, and nobody the same for two stores.
+    pub async fn open(archive: &'a Archive, location: String, seed: u64) -> Result<Self> {
+        let stamp = archive.identity().await?;
+        let proposed_id = StoreId(short_hash(format!("{stamp} {seed}").as_bytes()));
+        Ok(Self { archive, location, stamp, proposed_id })
+    }
+
+    /// Only an ID that is read after this may be told to anybody.
+    pub async fn store_id(&self) -> Result<()> {
+        self.check_unchanged().await?;
+        let bytes = encode_json(self.archive.ledger(), &self.proposed_id);
+        self.archive.store.create(&id_file(&self.stamp), bytes).await.map(drop)
+    }
+
+    /// It may be repeated.
+    pub async fn write(&self, note: &Note) -> Result<()> {
+        self.check_unchanged().await?;
+        let bytes = encode_json(self.archive.ledger(), note);
+        let name = format!("{}/{}.json", self.folder("notes"), short_hash(&bytes));
+        self.archive.store.create(&name, bytes).await.map(drop)
+    }
+
+    /// The notes, and what the store's other files show of restores. A plan that left this store out, or that the release
+    /// 9b92fcfe made, may be only in the witnesses' copies of their marks.
+    pub async fn read(&self) -> Result<Notes> {
+        let (store, ledger, epoch) =
+            (&self.archive.store, self.archive.ledger(), self.archive.epoch().number);
+        let (claims, tails) = (RestoreClaims::of(store, epoch + 1), Tails::of(store.clone(), ledger, epoch));
+        let next_epoch = names::epoch(epoch + 1);
+        let (mut notes, records, claim, has_marks, next_epoch) = futures::try_join!(
+            self.read_notes(),
+            self.read_witness_copies(),
+            claims.rival(""),
+            tails.has_marks(),
+            store.stamp(&next_epoch)
+        )?;
+        notes.has_restore_begun =
+            claim.is_some() || has_marks || next_epoch.is_some() || records.contains(&Record::Retired);
+        for record in records {
+            if let Record::Restore(stores) = record {
+                notes.all.push(Note::Plan(PlannedStores(stores)));
+            }
+        }
+        self.check_unchanged().await.map(|()| notes)
+    }
+
+    /// Lists these stores as the cluster's, and gives each the notes of the others.
+    pub async fn enrol(books: &[Self]) -> Result<()> {
+        let read_all = async || try_join_all(books.iter().map(Self::read_notes)).await;
+        let (mut held, mut notes) = (read_all().await?, Vec::new());
+        let listed = Notes::from_iter(held.clone()).listed_stores();
+        let is_listed = |store: &Notes| store.visited.keys().all(|id| listed.contains_key(id));
+        if !held.iter().all(is_listed) {
+            try_join_all(books.iter().map(Self::store_id)).await?;
+            let list = Note::Stores(Notes::from_iter(read_all().await?).visited);
+            // A command that writes to a listed store after the next read then learns that it must visit the new ones too.
+            for (book, held) in books.iter().zip(&held) {
+                if is_listed(held) {
+                    book.write(&list).await?;
+                }
+            }
+            (held, notes) = (read_all().await?, vec![list]);
+        }
+        notes.extend(Notes::from_iter(held.clone()).all);
+        // A store must not show itself as listed before it has the rest.
+        notes.sort_by_key(|note| matches!(note, Note::Stores(_)));
+        for (book, held) in books.iter().zip(&held) {
+            for note in &notes {
+                if !held.all.contains(note) {
+                    book.write(note).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// It changes at least every 10 s while any node uses the store.
+    pub async fn last_probe(&self) -> Result<Option<SystemTime>> {
+        let probes = self.archive.store.pages("probes").try_concat().await?;
+        Ok(probes.iter().map(|it| it.modified).max())
+    }
+
+    async fn read_notes(&self) -> Result<Notes> {
+        let (store, folder) = (&self.archive.store, self.folder("notes"));
+        let read = async |stem: String| {
+            let name = format!("{folder}/{stem}.json");
+            let bytes = store.get(&name).await?.ok_or_else(|| Error::missing(&name))?;
+            decode_json(&name, Some(self.archive.ledger()), &bytes)
+        };
+        let all = try_join_all(self.stems(&folder, ".json").await?.into_iter().map(read)).await?;
+        // It is read last, since it is stored before any note that names it.
+        let name = id_file(&self.stamp);
+        let id = match store.get(&name).await? {
+            Some(bytes) => decode_json(&name, Some(self.archive.ledger()), &bytes)?,
+            None => self.proposed_id.clone(),
+        };
+        self.check_unchanged().await?;
+        Ok(Notes { visited: [(id, self.location.clone())].into(), all, has_restore_begun: false })
+    }
+
+    async fn read_witness_copies(&self) -> Result<Vec<Record>> {
+        let Archive { store, manifest, .. } = self.archive;
+        let read = async |witness: String| {
+            let copy =
+                WitnessCopy::new(store.clone(), manifest.ledger, self.archive.epoch().number, &witness);
+            copy.read::<Vec<Record>>().await
+        };
+        let witnesses = self.stems(&self.folder("witnesses"), ".marks").await?;
+        Ok(try_join_all(witnesses.into_iter().map(read)).await?.into_iter().flatten().flatten().collect())
+    }
+
+    async fn stems(&self, folder: &str, ending: &str) -> Result<Vec<String>> {
+        let files = self.archive.store.list_at_once(folder).await?;
+        Ok(files.iter().filter_map(|name| Some(name.strip_suffix(ending)?.into())).collect())
+    }
+
+    fn folder(&self, name: &str) -> String {
+        format!("{}/{:06}/{name}", names::EPOCHS, self.archive.epoch().number)
+    }
+
+    /// An empty mount point would pass for a store without notes.
+    async fn check_unchanged(&self) -> Result<()> {
+        if self.archive.identity().await? == self.stamp { Ok(()) } else { Err(Error::Untrusted) }
+    }
+}
+
+fn id_file(stamp: &str) -> String {
+    format!("identities/{}", hex::encode(stamp))
+}
+
+fn short_hash(bytes: &[u8]) -> String {
+    hex::encode(&Sha256::digest(bytes)[..12])
+}

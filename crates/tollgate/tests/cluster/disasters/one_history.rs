@@ -1,0 +1,223 @@
+//! Restores, abandonments and rebuilds that must not overlook each other. Each refusal is followed by the manual's way out.
+
+use std::fs;
+
+use tollgate_payment::Input;
+
+use super::*;
+
+const ABANDON: &str = "witness abandon witness-1 witness-2 --yes";
+const NOTES: &str = "epochs/000000/notes";
+const ONE_STORE: [&str; 1] = ["--archive-is-replicated"];
+
+/// A cluster that has listed its stores, and coins that both have.
+async fn settled(nodes: usize) -> (TestCluster, Vec<Input>) {
+    let cluster = TestCluster::start_as(spec(nodes)).await;
+    let coins = cluster.coins(8).await;
+    wait_until_archived(&cluster.local.archive_dirs()).await;
+    let is_listed = |store: &PathBuf| {
+        let mut notes = fs::read_dir(store.join(NOTES)).into_iter().flatten().flatten();
+        notes.any(|it| it.path().extension().is_some_and(|end| end == "json"))
+    };
+    eventually("the list", async || cluster.local.archive_dirs().iter().all(is_listed).then_some(())).await;
+    (cluster, coins)
+}
+
+async fn run(cluster: &TestCluster, words: &str) -> Result<String, String> {
+    let mut command = tokio::process::Command::from(cluster.local.command());
+    let output = command.args(words.split(' ')).kill_on_drop(true).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+/// Repeats it while the node or the third witness is still starting.
+async fn abandon(cluster: &TestCluster, flags: &str) -> Result<String, String> {
+    let early = ["no witness answers", "has yet to read", "No answer came"];
+    let attempt = async || {
+        cluster.admin(0).witnesses().await.ok()?;
+        let outcome = run(cluster, format!("{ABANDON} {flags}").trim()).await;
+        let (Ok(text) | Err(text)) = &outcome;
+        (!early.iter().any(|it| text.contains(it))).then_some(outcome)
+    };
+    eventually("a verdict on the abandonment", attempt).await
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn kill_two_witnesses(cluster: &mut TestCluster) {
+    (0..2).for_each(|number| cluster.local.witness_mut(number).kill());
+}
+
+async fn restore_and_spend(old: &TestCluster, plan: &Plan, flags: &[&str], coins: &[Input]) {
+    start(plan.found(spec(1), flags).unwrap(), &old.issuer, &old.alice).await.assert_spendable(coins).await;
+}
+
+#[tokio::test]
+async fn abandoning_the_retired_witnesses_does_not_revive_the_cluster() {
+    let (mut old, coins) = settled(1).await;
+    old.local.witness_mut(2).kill();
+    let plan = Plan::make(old.local.dir(), "--retire");
+    kill_two_witnesses(&mut old);
+    old.local.witness_mut(2).start().unwrap();
+    for flags in ["", "--nothing-else-survives"] {
+        assert_says(abandon(&old, flags).await.unwrap_err(), "a restore has been planned");
+    }
+
+    // The release 9b92fcfe wrote no notes.
+    old.local.archive_dirs().iter().for_each(|it| fs::remove_dir_all(it.join(NOTES)).unwrap());
+    assert_says(abandon(&old, "").await.unwrap_err(), "a restore has been planned");
+    restore_and_spend(&old, &plan, &[], &coins).await;
+}
+
+#[tokio::test]
+async fn abandoning_needs_every_store_or_the_word_that_nothing_else_survives() {
+    let (mut cluster, coins) = settled(1).await;
+    kill_two_witnesses(&mut cluster);
+    let manifest = cluster.local.archive_dirs()[1].join("archive.json");
+    fs::rename(&manifest, manifest.with_extension("lost")).unwrap();
+    let refusal = abandon(&cluster, "").await.unwrap_err();
+    assert_says(&refusal, "archive-mirror");
+    assert_says(&refusal, "--nothing-else-survives");
+    fs::rename(manifest.with_extension("lost"), &manifest).unwrap();
+    abandon(&cluster, "").await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_store_that_was_replaced_may_still_hide_a_restore() {
+    let (mut cluster, coins) = settled(1).await;
+    let [store, mirror] = cluster.local.archive_dirs();
+    cluster.local.cut_power();
+    fs::rename(&mirror, mirror.with_extension("lost")).unwrap();
+    copy_folder(&store, &mirror);
+    cluster.local.start().await.unwrap();
+    wait_until_archived(&[store, mirror]).await;
+    kill_two_witnesses(&mut cluster);
+    assert_says(abandon(&cluster, "").await.unwrap_err(), "--nothing-else-survives");
+    abandon(&cluster, "--nothing-else-survives").await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn retiring_the_abandoned_witnesses_proves_no_stop() {
+    let (mut old, coins) = settled(1).await;
+    (0..2).for_each(|number| old.local.witness_mut(number).pause());
+    abandon(&old, "").await.unwrap();
+    old.assert_spendable(&coins[..4]).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.local.node_mut(0).kill();
+    old.local.witness_mut(2).pause();
+    (0..2).for_each(|number| old.local.witness_mut(number).resume());
+    assert_says(try_plan(old.local.dir(), "--retire").unwrap_err(), "others were abandoned");
+    assert!(!old.local.witness(0).log_tail(usize::MAX).contains("retired"));
+
+    old.local.witness_mut(2).resume();
+    restore_and_spend(&old, &Plan::make(old.local.dir(), "--retire"), &[], &coins[4..]).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_does_not_take_the_word_of_abandoned_witnesses() {
+    let (mut cluster, coins) = settled(3).await;
+    let data = cluster.local.node(2).data_dir();
+    cluster.local.node_mut(2).kill();
+    copy_folder(&data, &data.with_extension("early"));
+    cluster.local.start().await.unwrap();
+    (0..2).for_each(|number| cluster.local.witness_mut(number).pause());
+    abandon(&cluster, "").await.unwrap();
+    cluster.assert_spendable(&coins[..1]).await;
+    cluster.local.kill_all();
+    // Stopping the node would make it lag too, but any election meanwhile would need every voter.
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(data.with_extension("early"), &data).unwrap();
+    cluster.local.witness_mut(2).pause();
+    (0..2).for_each(|number| cluster.local.witness_mut(number).resume());
+    cluster.local.node_mut(2).start().unwrap();
+    eventually("the survivor", async || cluster.admin(2).witnesses().await.ok()).await;
+    let [first, second, survivor] = [0, 1, 2].map(|number| cluster.local.node(number));
+    let rebuild = format!("node rebuild {} {} --endpoints {}", first.name, second.name, survivor.endpoint());
+    assert_says(run(&cluster, &rebuild).await.unwrap_err(), "put a lost disk back");
+
+    cluster.local.witness_mut(2).resume();
+    cluster.local.start().await.unwrap();
+    cluster.assert_spent(&coins[..1]).await;
+    cluster.assert_spendable(&coins[1..]).await;
+}
+
+#[tokio::test]
+async fn the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothing() {
+    let (mut old, coins) = settled(1).await;
+    assert_says(try_plan(old.local.dir(), "--old-cluster-is-stopped").unwrap_err(), "an old node is running");
+    old.assert_spendable(&coins[..4]).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+
+    old.local.kill_all();
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let has_retired = |number| old.local.witness(number).log_tail(usize::MAX).contains("retired");
+    eventually("the retirements", async || (0..3).all(has_retired).then_some(())).await;
+    restore_and_spend(&old, &plan, &[], &coins[4..]).await;
+}
+
+#[tokio::test]
+async fn two_stores_at_one_path_are_not_taken_for_one() {
+    let (mut old, coins) = settled(1).await;
+    old.local.kill_all();
+    let (folder, [store, mirror]) = (old.local.dir(), old.local.archive_dirs());
+    std::os::unix::fs::symlink(store, folder.join("site")).unwrap();
+    Plan::make(folder, "--retire --archive site");
+    fs::remove_file(folder.join("site")).unwrap();
+    std::os::unix::fs::symlink(mirror, folder.join("site")).unwrap();
+    assert_says(try_plan(folder, "--retire --archive site").unwrap_err(), "another restore has been planned");
+    restore_and_spend(&old, &Plan::make(folder, "--retire"), &[], &coins).await;
+}
+
+#[tokio::test]
+async fn a_plan_that_only_the_witnesses_copies_show_bars_another_until_it_is_given_up_by_name() {
+    let (mut old, coins) = settled(1).await;
+    old.local.kill_all();
+    let (folder, [store, mirror]) = (old.local.dir().to_owned(), old.local.archive_dirs());
+    Plan::make(&folder, "--retire --archive archive");
+    let copy = || fs::read(mirror.join("epochs/000000/witnesses/witness-1.marks")).unwrap();
+    let is_copied = async || String::from_utf8_lossy(&copy()).contains(store.to_str().unwrap()).then_some(());
+    eventually("a witness's copy", is_copied).await;
+    old.local.cut_power();
+    fs::remove_dir_all(&store).unwrap();
+
+    let flags = "--old-cluster-is-stopped --archive archive-mirror";
+    assert_says(try_plan(&folder, flags).unwrap_err(), "another restore has been planned");
+    let flags = format!("{flags} --nothing-else-survives");
+    let refusal = try_plan(&folder, &flags).unwrap_err();
+    let rival = refusal.split_whitespace().skip_while(|word| *word != "--give-up-plan").nth(1).unwrap();
+    let plan = Plan::make(&folder, &format!("{flags} --give-up-plan {rival}"));
+    restore_and_spend(&old, &plan, &ONE_STORE, &coins).await;
+}
+
+#[tokio::test]
+async fn a_plan_with_neither_witnesses_nor_every_store_needs_the_word_that_nothing_else_survives() {
+    let (mut old, coins) = settled(1).await;
+    old.local.cut_power();
+    let flags = "--old-cluster-is-stopped --archive archive";
+    assert_says(try_plan(old.local.dir(), flags).unwrap_err(), "--nothing-else-survives");
+    let plan = Plan::make(old.local.dir(), &format!("{flags} --nothing-else-survives"));
+    restore_and_spend(&old, &plan, &ONE_STORE, &coins).await;
+}
+
+#[tokio::test]
+async fn a_plan_that_is_refused_for_a_rival_retires_no_witness() {
+    let (old, coins) = settled(1).await;
+    let authority = tollgate_pki::Authority::load(&old.local.admin_dir()).unwrap();
+    let cluster = tollgate_witness::ClusterId { ledger: old.ledger.id, epoch: 0 };
+    let addresses = fs::read_to_string(old.local.admin_dir().join("witnesses.toml")).unwrap();
+    // As a plan of the release 9b92fcfe did, which knew a store by its path.
+    let stores = [old.local.archive_dir().display().to_string()];
+    for address in addresses.parse::<toml::Table>().unwrap().values() {
+        let address = address.as_str().unwrap();
+        tollgate_witness::admit_restore(&authority, cluster, address, stores.clone().into()).await.unwrap();
+    }
+    let refusal = try_plan(old.local.dir(), "--retire --archive archive-mirror").unwrap_err();
+    assert_says(refusal, "another restore has been planned");
+    assert!(!old.local.witness(0).log_tail(usize::MAX).contains("retired"));
+    old.assert_spendable(&coins[..4]).await;
+    restore_and_spend(&old, &Plan::make(old.local.dir(), "--retire"), &[], &coins[4..]).await;
+}
