@@ -14,11 +14,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A command stops watching once none of its endpoints has answered for this long.
 const WATCH_PATIENCE: Duration = Duration::from_secs(120);
 
+/// One for each endpoint.
+pub fn admins(args: &ConnectArgs) -> Result<Vec<Admin>> {
+    args.endpoints()?.into_iter().map(crate::last_resort::admin).collect()
+}
+
 /// The first of the endpoints that answers at all.
 pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
     let (mut unreachable, mut starting) = (None, None);
-    for endpoint in args.endpoints()? {
-        let admin = crate::last_resort::admin(endpoint)?;
+    for admin in admins(args)? {
         match admin.stats().await {
             Err(Error::Unreachable(error)) => unreachable = Some(error),
             Err(Error::Refused { code, .. }) if code == "starting" => starting = Some(admin),
@@ -68,11 +72,10 @@ pub async fn drain(DrainArgs { no_wait, target: NodeArgs { node, connect: to } }
 
 /// Prints what `progress` makes of the cluster's status whenever that changes, until it returns `None`.
 pub async fn watch(
-    to: &ConnectArgs,
+    admins: Vec<Admin>,
     what: &str,
     mut progress: impl FnMut(ClusterStatus) -> Result<Option<String>>,
 ) -> Result<()> {
-    let admins = to.endpoints()?.into_iter().map(Admin::new).collect::<Result<Vec<_>, _>>()?;
     let (mut asked, mut heard_at, mut shown) = (0, Instant::now(), String::new());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
@@ -109,7 +112,7 @@ async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
         ensure!(found.state != NodeState::Active, "the drain was called off");
         Ok((found.state != NodeState::Drained).then(|| format!("{} replicas left", found.replicas)))
     };
-    watch(to, "drain", progress).await?;
+    watch(admins(to)?, "drain", progress).await?;
     println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
     Ok(())
 }

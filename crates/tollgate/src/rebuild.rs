@@ -7,7 +7,7 @@ use tollgate_admin::{AlarmKind, ClusterStatus, LostNodes, ShardStatus};
 use tollgate_client::ConnectArgs;
 
 use crate::last_resort::ProofArgs;
-use crate::operate::{connect, watch};
+use crate::operate::{admins, connect, watch};
 
 /// A rebuild is an election and a few entries, and copies nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -43,7 +43,9 @@ pub async fn run(Args { nodes, proof, connect: to }: Args) -> Result<()> {
             .fold(format!("{left} shards still have no majority"), |text, it| text + "\n  " + &it.message);
         Ok((left > 0).then(|| format!("{left} shards left")))
     };
-    match tokio::time::timeout(PATIENCE, watch(&to, "rebuild", progress)).await {
+    // A shard that has one replica confirms no token.
+    let admins = admins(&to)?.into_iter().map(|it| it.with_key_in(&proof.admin_dir)).collect();
+    match tokio::time::timeout(PATIENCE, watch(admins, "rebuild", progress)).await {
         Ok(watched) => watched?,
         Err(_) => {
             bail!("{why}\nIf a survivor lacks an entry, put a lost disk back or run `tollgate restore`")

@@ -13,7 +13,7 @@ use toml::Value;
 use crate::folders::{AuthorityArgs, check_vacant, write_node};
 use crate::founders::witness_profile;
 use crate::last_resort::ProofArgs;
-use crate::operate::{connect, watch};
+use crate::operate::{admins, connect, watch};
 use crate::settings::SettingFlags;
 
 /// The flags of a node that mean nothing to a witness.
@@ -180,7 +180,7 @@ async fn watch_removal(to: &ConnectArgs, name: &str) -> Result<()> {
             groups => format!("{groups} groups left{down}"),
         }))
     };
-    watch(to, "removal", progress).await?;
+    watch(admins(to)?, "removal", progress).await?;
     println!("{name} is removed, and its certificate no longer works. Switch it off.");
     Ok(())
 }

@@ -133,5 +133,11 @@ async fn draw_up(node: &Operator, witnesses: &Witnesses, names: &[String]) -> Re
     if survivors.is_empty() {
         return refused("no witness answers; start one, on an empty disk if need be".into());
     }
+    if let Some(trio) = witnesses.trios().values().find(|trio| trio.iter().all(|it| gone.contains(&it.id))) {
+        let names = Vec::from_iter(trio.iter().map(|it| it.profile.name.as_str())).join(", ");
+        return refused(format!(
+            "{names} are a whole trio; start one of them, on an empty disk if need be, and name the others"
+        ));
+    }
     Ok(Abandonment { gone, survivors })
 }

@@ -163,6 +163,46 @@ async fn two_lost_witnesses_are_abandoned_and_replaced() {
 }
 
 #[tokio::test]
+async fn a_whole_trio_is_abandoned_only_with_one_of_it_started_empty() {
+    let mut cluster = TestCluster::start_as(Spec { witnesses: 6, ..Spec::new(3) }).await;
+    restartable(&cluster).await;
+    let coins = cluster.coins(24).await;
+    let witnesses = cluster.admin(0).witnesses().await.unwrap().witnesses;
+    let lost = Vec::from_iter((0..6).filter(|&it| witnesses[it].lifecycle == witnesses[5].lifecycle));
+    let abandon = |lost: &[usize]| {
+        lost.iter()
+            .fold("witness abandon --yes".to_owned(), |text, &it| text + " " + &witnesses[it].profile.name)
+    };
+    lost.iter().for_each(|&it| cluster.local.witness_mut(it).kill());
+    let says_why = async || command(&cluster, &abandon(&lost)).await.unwrap_err().contains("a whole trio");
+    eventually("the reason", async || says_why().await.then_some(())).await;
+
+    std::fs::remove_dir_all(cluster.local.witness(lost[0]).data_dir()).unwrap();
+    cluster.local.witness_mut(lost[0]).start().unwrap();
+    let is_up = async || cluster.admin(0).witnesses().await.ok()?.witnesses[lost[0]].process.clone();
+    eventually("the empty witness", is_up).await;
+    let reaches_all =
+        async || command(&cluster, &abandon(&lost[1..])).await.ok().filter(|it| !it.contains("No answer"));
+    eventually("every node to take the statement", reaches_all).await;
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_reports_its_success_although_no_shard_can_confirm_a_token() {
+    let mut cluster = start().await;
+    // Nothing is marked from here on, so the survivor soon has all that is.
+    (0..3).for_each(|witness| cluster.local.witness_mut(witness).pause());
+    let is_stalled =
+        async || command(&cluster, "status").await.ok().filter(|it| it.contains("awaiting_witnesses"));
+    eventually("the shards to stall", is_stalled).await;
+    cluster.local.kill_all();
+    (0..3).for_each(|witness| cluster.local.witness_mut(witness).resume());
+    cluster.local.node_mut(0).start().unwrap();
+    eventually("the survivor", async || command(&cluster, "status").await.ok()).await;
+    assert!(command(&cluster, "node rebuild node-2 node-3").await.unwrap().contains("no payment is lost"));
+}
+
+#[tokio::test]
 async fn every_group_moves_to_a_new_trio_under_load_and_outlasts_a_power_cut_there() {
     let mut cluster = start().await;
     for _ in 0..3 {
