@@ -15,3 +15,8 @@ The roster still named the two, so they were a quorum, and they had never seen t
 ## The fix
 
 Each node reads the abandonments from the stores when it is told to rebuild. Its quorum must include their survivors, and its log must contain their marks, whatever ranks the others have. The lagging node need not have heard of the abandonment, so its own memory would not do. [Notes in the stores](../decisions/notes-in-the-stores.md) has the design, and what lost.
+
+## An attempt that failed
+
+At first only the seal needed the survivors. The rebuild was then refused, and the tester's script still spent the coin twice. The lagging replica had won an election with the lost nodes' votes, and kept that term's first entry.
+When those nodes came back, they took its log for the latest and elected it, and the abandoned witnesses sealed it. So it now stands only once a reading that includes the survivors is clear, and needs them until something of that term or a later one is applied.

@@ -30,13 +30,19 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn answer_for_the_lost(&mut self, io: &mut HostContext<D>) {
         let missed = self.missed_voters(&io.lost_nodes);
-        let is_unproven =
-            !self.is_serving() && (!missed.is_empty() || self.alone_in_term == self.raft.term());
+        // The first entry of a term that it won alone may bring it real votes too.
+        let is_unproven = (!self.is_serving() && !missed.is_empty())
+            || self.alone_in_term > self.state().map_or(0, |it| it.applied.term);
         io.witnesses.set_rebuilding(self.group, is_unproven);
         // It would delete itself, and may have the only copy.
         let removes_it =
             |entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);
         if missed.is_empty() || self.raft.unapplied_entries().iter().any(removes_it) {
+            return;
+        }
+        if self.raft.role() != StateRole::Leader
+            && !self.witnessing.may_stand_alone(&io.witnesses, &self.raft, self.state())
+        {
             return;
         }
         for from in &missed {

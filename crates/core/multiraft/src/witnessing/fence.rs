@@ -100,6 +100,13 @@ impl Fence {
         self.reading.is_some()
     }
 
+    /// Going by the present reading alone.
+    pub fn is_clear<M: StateMachine, D: Disk>(&self, contacts: &Contacts, log: &LogView<M, D>) -> bool {
+        self.reading
+            .as_ref()
+            .is_some_and(|it| clear_up_to(contacts, &it.canvass, log, |mark| log.covers(mark)).is_some())
+    }
+
     /// The latest answers of a quorum, with which a new leader saves two round trips.
     pub fn take_answers(&mut self) -> Option<Canvass> {
         self.reading.take().filter(|it| it.has_quorum).map(|it| it.canvass).or(self.answered.take())

@@ -318,6 +318,18 @@ impl Witnessing {
         self.reaches_quorum && self.fence(raft).is_none()
     }
 
+    /// Whether it may be elected with the votes of lost nodes. A log that lags must not get the first entry of a new term while
+    /// witnesses that were abandoned could seal it, since real voters would take it for the latest.
+    pub fn may_stand_alone<M: StateMachine, D: Disk>(
+        &self,
+        contacts: &Contacts,
+        raft: &RaftNode<D>,
+        state: Option<&AppliedState<M>>,
+    ) -> bool {
+        contacts.quorum(self.group).earlier.is_empty()
+            || LogView::of(raft, state).is_some_and(|log| self.fence.is_clear(contacts, &log))
+    }
+
     /// Like [`Self::may_lead`], but it overlooks a fence that the log has just reached, and that the next poll is likely to lift.
     pub fn may_soon_lead<D: Disk>(&self, raft: &RaftNode<D>) -> bool {
         self.reaches_quorum && self.fence(raft).is_none_or(|fence| fence <= raft.last_position())

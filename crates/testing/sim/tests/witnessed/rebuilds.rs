@@ -150,6 +150,19 @@ fn nor_can_they_once_they_have_a_later_leaders_seals() {
     cluster.commit("y");
 }
 
+/// A win gives its log an entry of a later term, for which real voters would then elect it.
+#[test]
+fn a_survivor_that_only_abandoned_witnesses_vouch_for_wins_no_election() {
+    let mut cluster = commit_without_two_witnesses();
+    cluster.restart('c');
+    cluster.only("c12", "12");
+    cluster.rebuild("ab");
+    assert!(!cluster.reaches(10.0, |cluster| cluster.has_won('c')));
+    "abc".chars().for_each(|name| cluster.restart(name));
+    cluster.only("abc12", "12");
+    cluster.commit("y");
+}
+
 #[test]
 fn a_complete_survivor_goes_on_beside_witnesses_that_were_abandoned() {
     let mut cluster = commit_without_two_witnesses();
