@@ -28,7 +28,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(
                     &mut self.io,
-                    Answer { from: reply.from, standing: reply.standing, token, mark, is_veto: false },
+                    Answer { from: reply.from, standing: reply.standing, token, mark, is_lacked: false },
                 );
             }
         }

@@ -13,8 +13,8 @@ pub(crate) struct Answer {
     pub standing: Standing,
     pub token: u64,
     pub mark: Option<Mark>,
-    /// Set if the log lacks the mark, and no other witness's higher rank may bury it.
-    pub is_veto: bool,
+    /// Whether the log lacked the marked entry when this came.
+    pub is_lacked: bool,
 }
 
 pub(super) struct Canvass {
@@ -117,9 +117,13 @@ impl Canvass {
     ) -> bool {
         let eligible =
             self.answers.iter().filter(|it| roster.names(it.from) || self.known.contains(&it.from));
-        contacts.quorum(self.group).is_met(
-            roster,
-            eligible.filter(|it| !it.is_veto && counts(it.mark.as_ref())).map(|it| (it.from, it.standing)),
-        )
+        let quorum = contacts.quorum(self.group);
+        // No rank buries such a mark, since abandoned witnesses that have come back may have taken a leader's seals without it.
+        let is_veto = |answer: &Answer| {
+            let lacked = answer.mark.iter().filter(|_| answer.is_lacked);
+            lacked.flat_map(|mark| quorum.sole_keepers(&mark.roster)).any(|it| it.id == answer.from.id)
+        };
+        let counted = eligible.filter(|it| !is_veto(it) && counts(it.mark.as_ref()));
+        quorum.is_met(roster, counted.map(|it| (it.from, it.standing)))
     }
 }

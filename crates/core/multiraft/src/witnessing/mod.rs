@@ -202,11 +202,7 @@ impl Witnessing {
         mut answer: Answer,
     ) {
         let Some(log) = LogView::of(raft, state) else { return };
-        // Abandoned witnesses that have come back may have taken a leader's seals without this one.
-        answer.is_veto = answer.mark.as_ref().is_some_and(|mark| {
-            link.0.quorum(self.group).sole_keepers(&mark.roster).any(|it| it.id == answer.from.id)
-                && !log.covers(mark)
-        });
+        answer.is_lacked = answer.mark.as_ref().is_some_and(|mark| !log.covers(mark));
         if let Some(marker) = self.marker(raft) {
             if let Some(progress) = marker.take(link, &log, answer) {
                 self.carry_out(raft, progress);
