@@ -86,6 +86,7 @@
 - [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)
 - [Whose certificate is it?](node-certificates.md)
 - [Splitting the node into parts](node-parts.md)
+- [Notes in the stores keep a ledger to one history](notes-in-the-stores.md)
 - [Offers: three hops in place of four](offers.md)
 - [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
 - [Six nodes on one machine](one-machine.md)

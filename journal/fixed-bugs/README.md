@@ -1,5 +1,8 @@
 # Fixed bugs
 
+- [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)
+- [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
+- [`witness abandon` trusted a survivor that had last read the archive before the restore](abandoning-trusts-an-old-reading.md)
 - [The accepted loss of whole disks revived a shard that had moved away](accepted-loss-revives-a-moved-shard.md)
 - [A few tokens kept every admin out of a node](admin-locked-out.md)
 - [`archive_unusable` stayed raised after the archive was back](alarm-outlasts-an-unmount.md)
@@ -190,6 +193,8 @@
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
+- [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
 - [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
@@ -226,6 +231,8 @@
 - [A restore took a passing error for a gap or for damage, and advised dropping payments](restore-takes-outages-for-loss.md)
 - [A cluster that was restored beside an archive without its marks spent coins twice](restore-without-marks.md)
 - [A restored node ran the old cluster's logs, and stopped the new cluster](restored-node-runs-old-data.md)
+- [`plan --retire` stopped a cluster for good, and then refused](retires-and-then-refuses.md)
+- [`plan --retire` took abandoned witnesses for a quorum](retiring-the-abandoned-witnesses.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
@@ -247,6 +254,7 @@
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
 - [The way back from a copy that was named the archive left out its sealed IDs](seals-in-a-named-copy.md)
 - [On a restored or upgraded ledger, a wallet's long search never ended](search-began-again-for-ever.md)
+- [A second restore passed once the old witnesses were off](second-restore-on-silence.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
@@ -282,6 +290,7 @@
 - [Queries that no follower could answer crowded out those that one could](statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](statuses-refused.md)
+- [`--old-cluster-is-stopped` was believed while the whole cluster answered](stopped-is-believed-of-a-running-cluster.md)
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
@@ -303,6 +312,7 @@
 - [Two equal payments had one ID, and the payee was paid once](two-equal-payments-had-one-id.md)
 - [In a group of four, one old disk could give a term two leaders](two-of-four.md)
 - [Two refunds at once exceeded their payment](two-refunds-at-once.md)
+- [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
