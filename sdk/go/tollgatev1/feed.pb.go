@@ -34,9 +34,11 @@ type FeedRequest struct {
 	// Only owners whose keys begin in this range, so that several readers can share the owners between them.
 	OwnerRange *PrefixRange `protobuf:"bytes,3,opt,name=owner_range,json=ownerRange,proto3" json:"owner_range,omitempty"`
 	// With no `owners`, take those of the credential: give whatever it may see, instead of refusing it.
-	TokenOwners   bool `protobuf:"varint,4,opt,name=token_owners,json=tokenOwners,proto3" json:"token_owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenOwners bool `protobuf:"varint,4,opt,name=token_owners,json=tokenOwners,proto3" json:"token_owners,omitempty"`
+	// While the archive cannot be read, the node may leave out payments that are only there. `tollgate follow` sets it.
+	MaySkipArchived bool `protobuf:"varint,5,opt,name=may_skip_archived,json=maySkipArchived,proto3" json:"may_skip_archived,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -93,6 +95,13 @@ func (x *FeedRequest) GetOwnerRange() *PrefixRange {
 func (x *FeedRequest) GetTokenOwners() bool {
 	if x != nil {
 		return x.TokenOwners
+	}
+	return false
+}
+
+func (x *FeedRequest) GetMaySkipArchived() bool {
+	if x != nil {
+		return x.MaySkipArchived
 	}
 	return false
 }
@@ -459,13 +468,14 @@ var File_tollgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16tollgate/v1/feed.proto\x12\vtollgate.v1\"\xb4\x01\n" +
+	"\x16tollgate/v1/feed.proto\x12\vtollgate.v1\"\xe0\x01\n" +
 	"\vFeedRequest\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.tollgate.v1.FeedCursorR\x06cursor\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\fR\x06owners\x129\n" +
 	"\vowner_range\x18\x03 \x01(\v2\x18.tollgate.v1.PrefixRangeR\n" +
 	"ownerRange\x12!\n" +
-	"\ftoken_owners\x18\x04 \x01(\bR\vtokenOwners\"7\n" +
+	"\ftoken_owners\x18\x04 \x01(\bR\vtokenOwners\x12*\n" +
+	"\x11may_skip_archived\x18\x05 \x01(\bR\x0fmaySkipArchived\"7\n" +
 	"\vPrefixRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\aR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\aR\x04last\"\xb0\x01\n" +

@@ -20,6 +20,8 @@ pub use tollgate_topology::IdRange;
 pub struct FeedRequest {
     pub cursor: FeedCursor,
     pub owners: OwnerFilter,
+    /// While the archive cannot be read, leave out the payments that are only there, instead of waiting for them.
+    pub may_skip_archived: bool,
 }
 
 /// Why the feed cannot go on. Only `Unavailable` is worth another try.

@@ -90,12 +90,13 @@ impl TryFrom<v1::FeedCursor> for FeedCursor {
 }
 
 impl From<&FeedRequest> for v1::FeedRequest {
-    fn from(FeedRequest { cursor, owners }: &FeedRequest) -> Self {
+    fn from(FeedRequest { cursor, owners, may_skip_archived }: &FeedRequest) -> Self {
         Self {
             cursor: Some(cursor.into()),
             owners: owners.keys.iter().map(|key| key.0.to_vec().into()).collect(),
             owner_range: write_range(owners.range),
             token_owners: false,
+            may_skip_archived: *may_skip_archived,
         }
     }
 }
@@ -111,7 +112,11 @@ impl TryFrom<v1::FeedRequest> for FeedRequest {
         let keys = message.owners.iter().map(|key| array(key, "an owner's key").map(PublicKey));
         let owners =
             OwnerFilter { keys: keys.collect::<Result<_>>()?, range: read_range(message.owner_range)? };
-        Ok(Self { cursor: message.cursor.unwrap_or_default().try_into()?, owners })
+        Ok(Self {
+            cursor: message.cursor.unwrap_or_default().try_into()?,
+            owners,
+            may_skip_archived: message.may_skip_archived,
+        })
     }
 }
 

@@ -150,7 +150,7 @@ impl std::fmt::Debug for ModelEpoch {
 }
 
 fn filter_of(cursor: &FeedCursor) -> FeedFilter {
-    FeedRequest { cursor: cursor.clone(), owners: OwnerFilter::default() }.filter()
+    FeedRequest { cursor: cursor.clone(), owners: OwnerFilter::default(), may_skip_archived: false }.filter()
 }
 
 fn next_batch(ledger: &[ModelEpoch], cursor: &FeedCursor, which: usize, count: usize) -> FeedBatch {

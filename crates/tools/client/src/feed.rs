@@ -38,6 +38,7 @@ pub struct FeedReader {
     cursor: FeedCursor,
     owners: OwnerFilter,
     is_within_token: bool,
+    may_skip_archived: bool,
     plan_at: Instant,
     /// The source that is polled first, so that a busy one starves no other.
     turn: usize,
@@ -93,6 +94,7 @@ impl FeedReader {
             cursor,
             owners,
             is_within_token: false,
+            may_skip_archived: false,
             plan_at: Instant::now(),
             turn: 0,
             trouble: None,
@@ -103,6 +105,11 @@ impl FeedReader {
     /// nobody takes its part of the feed for the whole.
     pub fn within_token(self) -> Self {
         Self { is_within_token: true, ..self }
+    }
+
+    /// For a reader that needs only what the archive lacks. While that cannot be read, payments that are only there may be left out.
+    pub fn skipping_archived(self) -> Self {
+        Self { may_skip_archived: true, ..self }
     }
 
     /// The cursor, which has passed exactly the payments that [`Self::next`] has returned.
@@ -220,7 +227,8 @@ impl FeedReader {
     }
 
     fn open(&mut self, index: usize, cursor: FeedCursor, ranges: Vec<IdRange>) {
-        let request = FeedRequest { cursor, owners: self.owners.clone() };
+        let request =
+            FeedRequest { cursor, owners: self.owners.clone(), may_skip_archived: self.may_skip_archived };
         let request = v1::FeedRequest { token_owners: self.is_within_token, ..(&request).into() };
         let endpoint = self.sources[index].endpoint.clone();
         let call = async move {

@@ -58,6 +58,7 @@ async fn serve(
             opening_filter,
             cut,
             next_epoch,
+            may_skip_archived: request.may_skip_archived,
             reads: Semaphore::new(READS_AT_ONCE),
         };
         let open = cursor.places().filter(|place| !place.is_ended);

@@ -9,7 +9,7 @@ use tollgate_archive::Record;
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
 use tollgate_mesh::CallSession;
-use tollgate_topology::NodeId;
+use tollgate_topology::{GroupId, NodeId};
 
 use super::pace::{PacedRead, READ_BYTES, RecordSource};
 use super::shared::Feed;
@@ -41,14 +41,7 @@ pub(super) async fn read_here(
     filter: &FeedFilter,
     read: &mut PacedRead<'_>,
 ) -> SpoolAnswer {
-    if place.epoch != feed.epoch {
-        return SpoolAnswer::NoReplica;
-    }
-    // A split keeps the lane, so this names the shard even if the view has yet to learn of it.
-    let group = feed.archiver.view.borrow().shards.route(place.shard()).group.new_shard_at(place.shard());
-    let Some(SpoolTail { slice, end, is_leader }) =
-        feed.archiver.lanes.read_spool(group, place.position, READ_BYTES).await
-    else {
+    let Some((group, SpoolTail { slice, end, is_leader, .. })) = tail_here(feed, place).await else {
         return SpoolAnswer::NoReplica;
     };
     let Some(slice) = slice else { return SpoolAnswer::Trimmed };
@@ -65,6 +58,21 @@ pub(super) async fn read_here(
         Ok(batch) => SpoolAnswer::Read { batch, has_records, has_more, is_leader },
         Err(error) => SpoolAnswer::Diverged(error.to_string()),
     }
+}
+
+/// Moves the place past what the replica here has trimmed. It cannot pass a split, since only the archive names the new streams.
+pub(super) async fn skip_trimmed(feed: &Feed, place: FeedPlace, filter: &FeedFilter) -> Option<FeedBatch> {
+    let front = tail_here(feed, place).await?.1.front.cursor(feed.ledger, feed.epoch);
+    (front.position > place.position && front.range == place.range).then(|| place.skip_to(&[front], filter))
+}
+
+async fn tail_here(feed: &Feed, place: FeedPlace) -> Option<(GroupId, SpoolTail)> {
+    if place.epoch != feed.epoch {
+        return None;
+    }
+    // A split keeps the lane, so this names the shard even if the view has yet to learn of it.
+    let group = feed.archiver.view.borrow().shards.route(place.shard()).group.new_shard_at(place.shard());
+    Some((group, feed.archiver.lanes.read_spool(group, place.position, READ_BYTES).await?))
 }
 
 pub async fn answer_peer(feed: Arc<Feed>, query: SpoolQuery) -> Vec<u8> {

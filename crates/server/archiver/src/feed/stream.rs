@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_archive::{Epoch, EpochCut, OpenSegment, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedError, FeedFilter, FeedPlace};
 use tollgate_topology::{ClientId, NodeId};
 
 use super::pace::{PacedRead, READ_BYTES, RecordSource};
 use super::shared::Feed;
-use super::spool::{SpoolAnswer, read_at, read_here, size_of_records};
+use super::spool::{SpoolAnswer, read_at, read_here, size_of_records, skip_trimmed};
 use crate::peers::SpoolQuery;
 
 /// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
@@ -30,6 +30,8 @@ const LEAST_TRIES: u32 = 4;
 const HUNG_AFTER: Duration = Duration::from_secs(20);
 /// How often a stream that waits for the archive, only because it found no replica, looks for one again.
 const RETRY_SPOOLS_EVERY: Duration = Duration::from_millis(500);
+/// How long a reader that can do without the archive waits for it.
+const SKIP_ARCHIVE_AFTER: Duration = Duration::from_secs(3);
 /// A stream that is less than this far before the first wanted timestamp is read without a search.
 const SKIP_BEYOND_US: u64 = 30_000_000;
 
@@ -43,6 +45,7 @@ pub(super) struct ServedFeedCall<'a> {
     pub cut: Option<&'a EpochCut>,
     /// The epoch that has made that cut.
     pub next_epoch: Option<&'a Epoch>,
+    pub may_skip_archived: bool,
     pub reads: Semaphore,
 }
 
@@ -163,12 +166,27 @@ impl<'a> StreamReader<'a> {
             }
         }
         self.has_searched &= !self.has_search_failed || self.segment.is_some();
-        let batch = self.read_archive(read).await;
+        let batch = self.read_archive_or_skip(read).await;
         self.awaits_archive = !matches!(batch, Ok(Some(_)));
         let batch =
             batch?.ok_or_else(|| FeedError::Unavailable("the archive lacks its next record".into()))?;
         self.is_at_end = false;
         Ok(batch)
+    }
+
+    async fn read_archive_or_skip(
+        &mut self,
+        read: &mut PacedRead<'_>,
+    ) -> Result<Option<FeedBatch>, FeedError> {
+        if self.call.may_skip_archived
+            && let Some(skip) = skip_trimmed(self.call.feed, self.place, self.filter()).await
+        {
+            if let Ok(Ok(Some(batch))) = timeout(SKIP_ARCHIVE_AFTER, self.read_archive(read)).await {
+                return Ok(Some(batch));
+            }
+            return Ok(Some(skip));
+        }
+        self.read_archive(read).await
     }
 
     /// Tries the archive, but only until a spool can be read again. The archive may hang, and an election is short.

@@ -118,6 +118,21 @@ async fn a_follower_that_restarts_while_the_archive_is_down_goes_on_where_it_was
 }
 
 #[tokio::test]
+async fn a_follower_that_has_missed_payments_does_not_wait_for_the_archive_that_has_them() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let mut follower = follow(&cluster);
+    eventually("a cursor", async || Tails::read_cursors(&standby(&cluster)).await.ok()?.pop()).await;
+    follower.kill().await.unwrap();
+    cluster.coins(32).await;
+    cluster.wait_until_archived().await;
+
+    cluster.swap_stores_with_empty_ones();
+    let unarchived = cluster.coins(8).await;
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &[unarchived, cluster.coins(8).await].concat()).await;
+}
+
+#[tokio::test]
 async fn a_follower_says_when_it_is_behind_and_keeps_what_its_store_refused() {
     let cluster = unarchived(1).await;
     let files = cluster.local.dir().join(format!("standby/tails/{}/000000", cluster.ledger.id));
@@ -150,4 +165,31 @@ async fn a_follower_goes_on_in_a_restored_cluster_with_one_store_down() {
     fs::rename(old.local.dir().join("standby"), new.local.dir().join("standby")).unwrap();
     let _follower = follow(&new);
     wait_until_stored(&new, 1, &new.coins(8).await).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_has_missed_a_split_needs_no_archive() {
+    let cluster = TestCluster::start_as(Spec { shards: Some(1), ..spec(1) }).await;
+    let before = cluster.shards().await;
+    cluster.coins(60).await;
+    let settings = tollgate_directory::Settings { split_coins: 4, ..Default::default() };
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    let is_new = |shard: &tollgate_admin::ShardStatus| before.iter().all(|it| it.group != shard.group);
+    let shard = eventually("a split", async || cluster.shards().await.into_iter().find(is_new)).await;
+    cluster.wait_until_archived().await;
+    cluster.swap_stores_with_empty_ones();
+
+    let coin = cluster.coin_on(&shard, &cluster.alice).await;
+    let _follower = follow(&cluster);
+    tollgate_known_bug::known_bug_async(
+        "follower-needs-the-archive-to-begin",
+        "the follower is behind",
+        async {
+            tokio::select! {
+                () = wait_until_stored(&cluster, 0, std::slice::from_ref(&coin)) => {}
+                () = wait_until_logged(&cluster, "follower_behind") => panic!("the follower is behind"),
+            }
+        },
+    )
+    .await;
 }

@@ -156,3 +156,20 @@ async fn a_restore_refuses_an_issuer_that_did_not_sign_the_first_mints() {
     assert_says(plan(&key(1)).unwrap_err(), "is not the founding one");
     plan(&old.issuer).unwrap();
 }
+
+#[tokio::test]
+async fn a_restore_notices_a_rotation_that_has_left_no_trace() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let store = old.local.archive_dir();
+    old.admin(0).rotate(&rotation(old.ledger, 1, &(&old.issuer).into(), &(&key(1)).into())).await.unwrap();
+    wait_until_archived(std::slice::from_ref(&store)).await;
+    old.local.kill_all();
+    fs::remove_file(store.join(tollgate_archive::names::rotation(0, 1))).unwrap();
+    fs::remove_file(store.join(tollgate_archive::names::rotation_copy(0, 1))).unwrap();
+    tollgate_known_bug::known_bug("rotation-without-a-trace", "the plan has the replaced issuer", || {
+        assert!(
+            try_plan(old.local.dir(), "--retire --archive archive").is_err(),
+            "the plan has the replaced issuer"
+        );
+    });
+}

@@ -63,7 +63,8 @@ async fn a_store_that_has_a_new_shards_stream_but_not_yet_its_split_is_restored(
     let mut old = TestCluster::start_as(Spec { shards: Some(1), ..spec(1) }).await;
     let (store, mut coins) = (old.local.archive_dir(), old.coins(60).await);
     let before = old.shards().await;
-    old.admin(0).configure(&Settings { split_coins: 4, ..Settings::default() }).await.unwrap();
+    let settings = Settings { split_coins: 4, ..Settings::default() };
+    eventually("the setting", async || old.admin(0).configure(&settings).await.ok()).await;
     let is_new = |shard: &tollgate_admin::ShardStatus| before.iter().all(|it| it.group != shard.group);
     let shard = eventually("a split", async || old.shards().await.into_iter().find(is_new)).await;
     coins.push(old.coin_on(&shard, &old.alice).await);

@@ -59,7 +59,8 @@ impl Copier {
         write_time.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             store: follower.store.clone(),
-            reader: FeedReader::new(endpoints.to_vec(), cursor.clone(), OwnerFilter::default())?,
+            reader: FeedReader::new(endpoints.to_vec(), cursor.clone(), OwnerFilter::default())?
+                .skipping_archived(),
             first_epoch,
             batch: Batch::default(),
             write_time,

@@ -1,7 +1,7 @@
 //! The follower: a reader of the feed that keeps the last minutes' payments in a store of its own, as
 //! [tails](tollgate_archive::Tail). A restore takes each payment once however many tails have it, so it may store one twice.
 //!
-//! Its *main* copier leaves no gap, and its cursor is saved in the store. So a restart goes on from there, which needs no
+//! Its *main* copier leaves no gap but what is archived, and its cursor is saved in the store. So a restart needs no
 //! archive. That copier may be far behind, while the newest payments are those at risk. So at a start, and whenever it has
 //! lost ground, a *scout* begins at the present. Once the main copier has reached the scout's beginning, the scout replaces it.
 //!
