@@ -9,11 +9,13 @@
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
+- [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
+- [A restore misses a rotation of which no trace is left](rotation-without-a-trace.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
