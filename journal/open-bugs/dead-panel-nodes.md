@@ -3,7 +3,7 @@
 - **Outcome:** Shown impossible.
 - **Test:** `remounted_stores_are_used_while_a_node_of_the_panel_is_dead`, which is expected to fail. It also shows that removing the node ends the wait.
 - **Cost:** None.
-- **Still open:** If every store has been remounted with new inode numbers while a node of the panel is dead, the other nodes do not use the archive, even after `move-archive`, until that node returns or is removed. Payments go on, and wait in the spools. Uploads also wait if half of the panel and half of all nodes are dead, and all the others have restarted. `archive_unusable` names the nodes.
+- **Still open:** If every store has been remounted with new inode numbers while a node of the panel is dead, the other nodes do not use the archive, even after `move-archive`, until that node returns or is removed. Payments go on, and wait in the spools. Uploads also wait if half of the panel and half of all nodes are dead, and all the others have restarted, or while half of the panel and most of the directory are dead. `archive_unusable` names the nodes.
 
 ## How it showed
 

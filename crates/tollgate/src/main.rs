@@ -12,6 +12,7 @@ mod index;
 mod init;
 mod issuers;
 mod last_resort;
+mod move_archive;
 mod new_cluster;
 mod node;
 mod operate;
@@ -72,10 +73,7 @@ enum Command {
     Audit(audit::Args),
     Export(export::Args),
     Follow(follow::Args),
-    /// State that the archive has moved to these stores for good
-    ///
-    /// Until then, nodes that find only copies of their stores take them for mounted backups, and archive nothing.
-    MoveArchive(stores::StoreArgs),
+    MoveArchive(move_archive::Args),
     GiveUpStore(give_up_store::Args),
     #[command(subcommand)]
     Restore(Box<restore::RestoreCommand>),
@@ -122,7 +120,7 @@ fn run(command: Command) -> Result<()> {
         Command::Witness(command) => block_on(witness::run(*command)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Audit(args) => tollgate_process::finish(block_on(audit::run(args))),
-        Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
+        Command::MoveArchive(args) => block_on(move_archive::run(args)),
         Command::GiveUpStore(args) => tollgate_process::finish(block_on(give_up_store::run(args))),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
         Command::Follow(args) => block_on(follow::run(args)),

@@ -31,11 +31,7 @@ impl StoreArgs {
 
     /// What the stores are called from any folder.
     pub fn names(&self) -> Result<Vec<String>> {
-        let name = |store: &ArchiveLocation| match store.is_directory() {
-            true => anyhow::Ok(std::path::absolute(store.to_string())?.display().to_string()),
-            false => Ok(store.to_string()),
-        };
-        self.locations()?.iter().map(name).collect()
+        self.locations()?.iter().map(|store| Ok(store.address()?.name)).collect()
     }
 
     /// The keys of `node.toml` that name the same stores from any folder.
@@ -47,6 +43,20 @@ impl StoreArgs {
             "archive_options": config.archive_options,
             "archive_mirror_options": config.archive_mirror_options,
         }))?)
+    }
+
+    /// Those of the [settings](Self::settings) that the flags give. `--archive` says nothing of options.
+    pub fn given_settings(&self) -> Result<Table> {
+        let mut settings = self.settings()?;
+        settings.retain(|key, _| {
+            self.config.is_some() || !(self.archive.is_empty() || key.ends_with("_options"))
+        });
+        Ok(settings)
+    }
+
+    /// The stores that `--admin-dir` names, whatever the other flags say.
+    pub fn of_admin_dir(&self) -> Self {
+        Self { archive: Vec::new(), config: None, admin_dir: self.admin_dir.clone() }
     }
 
     pub fn config(&self) -> Result<NodeConfig> {
@@ -78,13 +88,4 @@ pub fn open(locations: &[ArchiveLocation]) -> Result<Vec<Store>> {
     }
     faults.iter().for_each(|fault| tracing::warn!("{fault}"));
     Ok(stores)
-}
-
-/// `tollgate move-archive`.
-pub async fn declare_moved(args: StoreArgs) -> Result<()> {
-    for location in args.locations()? {
-        location.declare_original().await?;
-        println!("{location} is now an original store of the archive. Never throw it away.");
-    }
-    Ok(())
 }

@@ -41,6 +41,8 @@ pub enum Error {
          `tollgate move-archive`"
     )]
     OnlyCopies,
+    #[error("the archive has moved from this store to {to}. Name those in its place")]
+    MovedAway { to: String },
     #[error(
         "this node cannot read which stores it has used ({why}), and no other node vouches for this one. Make sure that it is \
          the true store, delete that file and restart the node"

@@ -6,22 +6,27 @@
 use bytes::Bytes;
 use tollgate_archive_rules::names;
 
-use crate::{Archive, Error, Result, Store};
+use crate::{Archive, Error, Result, Store, moves::read_manifest};
 
 impl Archive {
     /// States that this very store is the archive, and will not be thrown away.
     pub async fn declare_original(store: &Store) -> Result<()> {
+        read_manifest(store, None).await?;
         store.create(&statement(store).await?, Bytes::new()).await.map(drop)
     }
 
     pub async fn is_original(&self) -> Result<bool> {
-        Ok(self.store.stamp(&statement(&self.store).await?).await?.is_some())
+        is_original(&self.store).await
     }
 
     /// What tells this store from a copy of it, however complete, unless that is a clone of the whole file system.
     pub async fn identity(&self) -> Result<String> {
         identity(&self.store).await
     }
+}
+
+pub(crate) async fn is_original(store: &Store) -> Result<bool> {
+    Ok(store.stamp(&statement(store).await?).await?.is_some())
 }
 
 async fn identity(store: &Store) -> Result<String> {

@@ -121,13 +121,10 @@ impl Archive {
 
     /// Confirms a write that the caller will rely on. If the directory was unmounted for any part of the write, it went
     /// to the empty mount point instead. So this checks that the archive is there now, and then reads the file back
-    /// from it.
+    /// from it. Any store may have been [left](crate::moves) meanwhile.
     async fn confirm(&self, written: &Written) -> Result<()> {
-        if !self.store.is_directory() {
-            return Ok(());
-        }
         self.check_present().await?;
-        if self.holds(written).await? {
+        if !self.store.is_directory() || self.holds(written).await? {
             return Ok(());
         }
         Err(Error::unwritable("the directory was replaced during a write"))

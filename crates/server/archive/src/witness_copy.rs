@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::names;
 use tollgate_payment::LedgerId;
 
-use crate::{Archive, ArchiveLimits, Error, Result, Store, frame};
+use crate::{Archive, ArchiveLimits, Error, Result, Store, frame, moves::read_manifest};
 
 /// One witness's object in one store.
 #[derive(Debug, Clone)]
@@ -28,8 +28,9 @@ impl WitnessCopy {
         }
     }
 
-    /// Returns how many bytes it wrote. Call it only after a read, which shows that the store is the archive.
+    /// Returns how many bytes it wrote.
     pub async fn write(&self, marks: &(impl BorshSerialize + Sync)) -> Result<usize> {
+        read_manifest(&self.store, Some(self.ledger)).await?;
         let bytes = frame::encode(self.ledger, marks);
         let length = bytes.len();
         self.store.replace(&self.name, bytes.into()).await.map(|()| length)

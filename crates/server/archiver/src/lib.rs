@@ -31,6 +31,7 @@ mod settings;
 mod sharing;
 mod upload;
 mod verify;
+mod write_lease;
 
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store};
+use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store, StoreAddress};
 use tollgate_directory::Genesis;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,6 +64,15 @@ impl ArchiveLocation {
 
     pub fn is_directory(&self) -> bool {
         matches!(self.place, Place::Directory(_))
+    }
+
+    /// What reaches the same store from any folder.
+    pub fn address(&self) -> std::io::Result<StoreAddress> {
+        let (name, options) = match &self.place {
+            Place::Directory(path) => (std::path::absolute(path)?.display().to_string(), BTreeMap::new()),
+            Place::S3 { url, options } => (url.clone(), options.clone()),
+        };
+        Ok(StoreAddress { name, options })
     }
 
     /// How a node's data directory names it, so this text must not change.

@@ -17,6 +17,7 @@ use tollgate_directory::Genesis;
 use crate::health::ArchiveHealth;
 use crate::known_stores::KnownStores;
 use crate::location::{self, ArchiveLocation};
+use crate::write_lease::WriteLease;
 
 /// The name of the runtime's threads.
 pub const ARCHIVE_THREAD: &str = "archive";
@@ -36,6 +37,7 @@ pub struct NodeArchive {
     runtime: Handle,
     /// One store for each location, or else one that discards.
     pub(crate) stores: Mirrors,
+    pub(crate) lease: WriteLease,
     /// One attempt at a time for each store, since an attempt on a mount that hangs keeps its thread.
     opening: Vec<Arc<Semaphore>>,
     /// For each store, the looks for other nodes' probes.
@@ -94,6 +96,7 @@ impl NodeArchive {
             known,
             runtime: runtime.handle().clone(),
             stores: Mirrors::new(count),
+            lease: WriteLease::new(count),
             opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
             looks: (0..count).map(|_| Semaphore::new(LOOKS_AT_ONCE)).collect(),
             health: ArchiveHealth::default(),
@@ -113,6 +116,12 @@ impl NodeArchive {
         task: impl Future<Output = T> + Send + 'static,
     ) -> tokio::task::JoinHandle<T> {
         self.runtime.spawn(task)
+    }
+
+    /// See [`Archive::note_addresses`].
+    pub(crate) async fn note_addresses(&self, number: usize) -> Result<()> {
+        let addresses = self.locations.iter().map(ArchiveLocation::address).collect::<Result<Vec<_>, _>>()?;
+        Ok(self.stores.stores()[number].opened().ok_or(Error::Untrusted)?.note_addresses(&addresses).await?)
     }
 
     pub(crate) async fn open(&self, number: usize, genesis: &Genesis) -> Result<&Archive, Error> {

@@ -17,7 +17,8 @@ pub fn start_seal(archiver: &Arc<Archiver>, mut expired: ExpiredRows) {
         let rows = std::mem::take(&mut expired.rows).into_iter();
         let ids = rows.map(|(id, record)| AcceptedId { id, serial: record.serial, outputs: record.outputs });
         let writer = Writer { node: archiver.settings.node, group };
-        let sealed = archiver.archive.stores.seal(writer, range, expiries, ids.collect()).await;
+        let seal = archiver.archive.stores.seal(writer, range, expiries, ids.collect());
+        let sealed = archiver.archive.lease.covering(seal).await;
         archiver.archive.health.note_seal(group, sealed.as_ref().err());
         archiver.lanes.finish_seal(group, SealOutcome::of(&expired, sealed.is_ok()));
     });

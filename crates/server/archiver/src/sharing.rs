@@ -16,6 +16,7 @@
 //!
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
+//! That is enough to read. The [leave to write](crate::write_lease) takes most of the panel, or else of the directory's voters.
 //!
 //! A node whose record of its stores is damaged believes a store only once another node does. A store that takes no probe can
 //! still be [confirmed for reading](confirm_for_reading).
@@ -23,13 +24,13 @@
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
 use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 
@@ -58,6 +59,7 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
     let NodeArchive { stores, locations, known, health, .. } = &*archiver.archive;
     let (mut pause, mut pause_while_new, mut was_alone) = (FIRST_RETRY, Duration::ZERO, false);
+    let mut addressed = None;
     loop {
         let (result, is_alone) = check(&archiver, number, &genesis, pause == LONGEST_RETRY).await;
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
@@ -73,6 +75,10 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
             continue;
         }
         health.note_over(Work::Connect(number));
+        let identity = known.identity(number);
+        if identity != addressed && archiver.archive.note_addresses(number).await.is_ok() {
+            addressed = identity;
+        }
         if stores.are_all_confirmed() {
             known.save(locations);
         }
@@ -105,6 +111,7 @@ async fn check(
     let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let forgotten = archiver.archive.known.why_forgotten(number);
+    let asked = Instant::now();
     let answers = match archiver.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
         false => ask_panel(archiver, number, probe, is_new() || forgotten.is_some()).await,
@@ -146,7 +153,7 @@ async fn check(
             store.distrust();
             Err(answers.complaint())
         }
-        Err(error @ Error::Unsuitable(_)) => {
+        Err(error @ (Error::Unsuitable(_) | Error::MovedAway { .. })) => {
             store.distrust();
             Err(error)
         }
@@ -158,7 +165,47 @@ async fn check(
             Err(error)
         }
     };
+    let result = match (result, probe) {
+        (Ok(()), Some(probe)) => renew_lease(archiver, number, probe, &answers, asked).await,
+        (result, _) => result,
+    };
     (result, answers.has_other_archive())
+}
+
+/// The directory stands in for a silent panel, since it moves off dead nodes, and no cluster works without it.
+async fn renew_lease(
+    archiver: &Archiver,
+    number: usize,
+    probe: Probe,
+    panel: &Answers,
+    mut asked: Instant,
+) -> Result<(), Error> {
+    if !panel.is_confirmed() {
+        asked = Instant::now();
+        if !ask_directory(archiver, number, probe).await {
+            archiver.archive.lease.end(number);
+            return Err(panel.complaint());
+        }
+    }
+    archiver.archive.lease.renew(number, asked);
+    Ok(())
+}
+
+/// Whether most of the directory's voters see the probe.
+async fn ask_directory(archiver: &Archiver, number: usize, probe: Probe) -> bool {
+    let view = archiver.view.borrow().clone();
+    let (directory, mut asked, mut seeing) =
+        (&view.directory.membership, FuturesUnordered::new(), BTreeSet::new());
+    for peer in view.nodes.iter().filter(|it| directory.on(it.id).is_some()) {
+        asked.push(async move { (peer.id, ask(archiver, peer, number, Some(probe)).await.flatten()) });
+    }
+    while let Some((node, sight)) = asked.next().await {
+        seeing.extend(sight.filter(|it| *it != Sight::Blind).map(|_| node));
+        if directory.has_quorum(|node| seeing.contains(&node)) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Shows the panel the store's newest probe, for want of an own one. Whoever writes to a store leaves probes there, so the

@@ -41,7 +41,7 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
     let stores = &archiver.archive.stores;
     // In an outage this spares reading the same pages from disk at every attempt.
     if upload.slice.pages_on_disk().next().is_some() {
-        stores.on_all(|store| store.check_present()).await?;
+        archiver.archive.lease.covering(stores.on_all(|store| store.check_present())).await?;
     }
     let any = stores.any().ok_or(Error::Untrusted)?;
     let (from, watermark) = (upload.from.cursor(any.ledger(), any.epoch().number), upload.slice.watermark);
@@ -49,7 +49,8 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
         return Ok(UploadOutcome::Failed);
     };
     let writer = Writer { node: archiver.settings.node, group };
-    let (outcome, archived) = match stores.append(writer, (from, upload.horizon), records, watermark).await? {
+    let append = stores.append(writer, (from, upload.horizon), records, watermark);
+    let (outcome, archived) = match archiver.archive.lease.covering(append).await? {
         Appended::TrimTo(end) => (UploadOutcome::Stored { start: from, end }, end.serial - from.serial),
         Appended::Idle => (UploadOutcome::Idle, 0),
     };
@@ -63,7 +64,8 @@ pub fn start_witnessing(archiver: &Arc<Archiver>, request: WitnessRequest) {
     archive.spawn(async move {
         let Ok(_permit) = archiver.witnessing.try_acquire() else { return };
         let writer = Writer { node: request.leader, group: request.group };
-        match archiver.archive.stores.witness(writer, &request.written).await {
+        let look = archiver.archive.stores.witness(writer, &request.written);
+        match archiver.archive.lease.covering(look).await {
             Ok(true) => archiver.lanes.bear_witness(request),
             _ => archiver.doubt(),
         }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -13,6 +14,8 @@ use crate::archive::{spec, tables};
 use crate::backups::A_WHILE;
 use crate::commands::{refusal_of, tollgate};
 use crate::support::*;
+
+const MOVE: &str = "move-archive --archive archive.copy --archive archive-mirror.copy";
 
 async fn cluster_that_knows_its_stores() -> TestCluster {
     let cluster = TestCluster::start_as(Spec { witnesses: 3, ..spec(&[]) }).await;
@@ -82,7 +85,8 @@ async fn the_last_original_is_replaced_only_once_the_operator_has_moved_the_arch
     cluster.coin_on(&shard, &new_key()).await;
     wait_until_every_node_refuses(&cluster).await;
 
-    let mut command = tollgate(&cluster, "move-archive --archive archive.copy --archive archive-mirror.copy");
+    // The nodes may have been killed between writing a sealed file to the original and to the copy.
+    let mut command = tollgate(&cluster, &format!("{MOVE} --give-up-old-stores"));
     assert!(command.output().unwrap().status.success());
     cluster.wait_until_archived().await;
     for store in &copies {
@@ -112,12 +116,12 @@ async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
 
     cluster.mount(&[0, 1, 2], &copies).await;
     cluster.coin_on(&shard, &new_key()).await;
-    let move_archive = async |cluster: &TestCluster, to: &str| {
-        let args = format!("move-archive --archive archive{to} --archive archive-mirror{to}");
-        let is_done = async || tollgate(cluster, &args).output().unwrap().status.success().then_some(());
+    let move_archive = async |cluster: &TestCluster, args: &str| {
+        let is_done = async || tollgate(cluster, args).output().unwrap().status.success().then_some(());
         eventually("the move", is_done).await;
     };
-    move_archive(&cluster, ".copy").await;
+    assert!(refusal_of(tollgate(&cluster, MOVE)).contains("no new store has"));
+    move_archive(&cluster, &format!("{MOVE} --give-up-old-stores")).await;
     cluster.wait_for_alarm(tollgate_admin::AlarmKind::ArchiveUnusable, "is an old copy").await;
     eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
         .await;
@@ -135,9 +139,81 @@ async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
         }
     }
     cluster.mount(&[0, 1, 2], &stores).await;
-    move_archive(&cluster, "").await;
+    move_archive(&cluster, "move-archive --archive archive --archive archive-mirror").await;
     cluster.wait_until_archived().await;
     for store in &stores {
         assert_eq!(cluster.payments_in(store).await, Some(2));
+    }
+}
+
+/// The nodes stand for any that the operator has taken for dead. The command has no admin's folder to tell it of the old stores.
+#[tokio::test]
+async fn stores_that_the_archive_has_left_refuse_nodes_witnesses_and_commands() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let shard = cluster.shards().await.remove(0);
+    cluster.local.kill_all();
+    let copies = cluster.copy_stores();
+    assert!(tollgate(&cluster, &format!("{MOVE} --admin-dir nowhere")).status().unwrap().success());
+    for command in ["audit --offline", "export --once", "restore plan", "restore plan --retire"] {
+        assert!(refusal_of(tollgate(&cluster, command)).contains("archive-mirror.copy"), "{command}");
+    }
+
+    cluster.local.start().await.unwrap();
+    cluster.coin_on(&shard, &new_key()).await;
+    for number in 0..3 {
+        cluster.own_alarm(number, "has moved from this store").await;
+        let has_heard = async || {
+            cluster.local.witness(number).log_tail(100).contains("has moved from this store").then_some(())
+        };
+        eventually("a witness's warning", has_heard).await;
+    }
+    cluster.mount(&[0, 1, 2], &copies).await;
+    cluster.wait_until_archived().await;
+    for store in &copies {
+        assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+
+    assert!(tollgate(&cluster, MOVE).status().unwrap().success());
+    let shared = fs::read_to_string(cluster.local.admin_dir().join("shared.toml")).unwrap();
+    assert!(copies.iter().all(|store| shared.contains(store.to_str().unwrap())), "{shared}");
+}
+
+/// It cannot tell the dead from those that have moved the archive without it.
+#[tokio::test]
+async fn a_node_that_hears_from_neither_panel_nor_directory_stops_writing() {
+    let mut cluster = TestCluster::start_as(Spec { replicas: 1, ..spec(&[]) }).await;
+    cluster.wait_until_stores_are_known().await;
+    let [first, second] = cluster.local.archive_dirs().map(|store| store.join(names::MANIFEST));
+    let hide = |manifest: &Path| fs::rename(manifest, manifest.with_extension("hidden")).unwrap();
+    let show = |manifest: &Path| fs::rename(manifest.with_extension("hidden"), manifest).unwrap();
+    hide(&first);
+    for shard in cluster.shards().await {
+        cluster.coin_on(&shard, &new_key()).await;
+    }
+    let spooled = async |cluster: &TestCluster| cluster.admin(2).stats().await.unwrap().spool_records;
+    let records = spooled(&cluster).await;
+    assert!(records > 0);
+    [0, 1].into_iter().for_each(|node| cluster.local.node_mut(node).kill());
+    wait_for_probes(&second.with_file_name(names::PROBES), 2).await;
+    show(&first);
+    wait_for_probes(&first.with_file_name(names::PROBES), 6).await;
+    assert_eq!(spooled(&cluster).await, records);
+    cluster.own_alarm(2, "cannot tell whether it shares").await;
+
+    cluster.local.start().await.unwrap();
+    cluster.wait_until_archived().await;
+}
+
+/// Each check of a store begins with a probe.
+async fn wait_for_probes(folder: &Path, count: usize) {
+    let newest = || {
+        let probes = fs::read_dir(folder).unwrap().flatten();
+        let probes =
+            probes.filter(|it| names::is_probe_of_a_node(&names::probe(it.file_name().to_str().unwrap())));
+        probes.filter_map(|it| it.metadata().ok()?.modified().ok()).max()
+    };
+    for _ in 0..count {
+        let last = newest();
+        eventually("a probe", async || (newest() > last).then_some(())).await;
     }
 }

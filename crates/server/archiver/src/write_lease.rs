@@ -1,0 +1,61 @@
+//! A node's leave to drop records into its stores, which lasts only while others [confirm](crate::sharing) that they use the same.
+//!
+//! A node that is cut off or paused may have missed a move of the archive. What it reads from the old stores is still true, but
+//! what it wrote there would be lost.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tollgate_archive::Error;
+
+/// It covers the pause between two checks of a store, and the waits for a silent panel and for the directory.
+const TERM: Duration = Duration::from_secs(25);
+
+pub(crate) struct WriteLease {
+    /// For each store, when the others were asked, unless they have since failed to confirm it.
+    asked: Mutex<Vec<Option<Instant>>>,
+}
+
+impl WriteLease {
+    pub fn new(stores: usize) -> Self {
+        Self { asked: Mutex::new(vec![None; stores]) }
+    }
+
+    pub fn renew(&self, store: usize, asked: Instant) {
+        self.asked.lock()[store] = Some(asked);
+    }
+
+    pub fn end(&self, store: usize) {
+        self.asked.lock()[store] = None;
+    }
+
+    /// The outcome of work on the stores, if the lease holds both before and after it.
+    pub async fn covering<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.check()?;
+        let outcome = work.await?;
+        self.check().map(|()| outcome)
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        let holds = self.asked.lock().iter().all(|asked| asked.is_some_and(|it| it.elapsed() < TERM));
+        if holds { Ok(()) } else { Err(Error::Untrusted) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_does_not_count_if_the_node_was_paused_for_longer_than_the_term() {
+        let lease = WriteLease::new(1);
+        let write = async |pause| {
+            tokio::time::sleep(pause).await;
+            Ok(())
+        };
+        lease.renew(0, Instant::now());
+        assert!(lease.covering(write(TERM / 2)).await.is_ok());
+        assert!(lease.covering(write(TERM)).await.is_err());
+    }
+}
