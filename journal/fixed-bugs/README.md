@@ -35,6 +35,7 @@
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
+- [Nodes that were cut off during a move of the archive dropped payments into the old stores](cut-off-during-a-move.md)
 - [Behind nginx, a statement that was cut short looked whole](cut-statement-looks-whole.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
@@ -221,6 +222,7 @@
 - [After two voters have restarted together while every store is down, a shard answers nothing](restarts-together-in-an-outage.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](restore-beside-newer-nodes.md)
 - [A restore can leave more money than was minted](restore-creates-money.md)
+- [After a move of the archive, a restore read the abandoned stores](restore-from-abandoned-stores.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
 - [A restore without the last rotation's file let the replaced issuer mint](restore-misses-the-last-rotation.md)
