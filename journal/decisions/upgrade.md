@@ -72,4 +72,4 @@ The wire, the storage, the data directory and a witness's disk had a version eac
 A shard of that release answers only after reading its members' marks in the archive, and stops if it lacks an entry that one names. The fence is a mark that no log has. It holds across restarts.
 The proof follows it: no shard serves, most voters of each have applied their whole log, no spool has a record, and the archive has the coins that the audit counts. So a client that was not stopped can make the upgrade refuse, but cannot lose a payment by it.
 
-Until a node has started with this build, two things still let that release pass the fence: an outage of every store, and `vouch --accept-loss`. So do step 4 on every machine, or wipe its disk.
+Until a node has started with this build, two things still let that release pass the fence: an outage of every store, and `vouch --accept-loss`. So the new epoch begins only once [the nodes have read their own logs](../fixed-bugs/old-nodes-pass-the-fence.md).

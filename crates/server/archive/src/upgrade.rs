@@ -15,6 +15,7 @@ use crate::{Error, Result, Store, frame};
 
 const NOTES: &str = "upgrade";
 const MARKS: &str = "epochs/000000/marks";
+const SUCCESSORS_MARKS: &str = "epochs/000001/witnesses";
 const REVOCATIONS: &str = "revocations";
 const RELEASED_VERSION: u32 = 4;
 const FENCE: Mark = Mark { position: (u64::MAX, u64::MAX), hash: 0, released: (0, 0), replica: (0, 0) };
@@ -37,16 +38,22 @@ pub enum UpgradeNote {
     Begun,
     /// The archive is complete. It holds all else that the new cluster takes over.
     Proof,
+    /// Where the old logs ended at the proof.
+    Ends,
+    /// What a node's log has beyond the ends with this ID.
+    Departure(u64, NodeId),
     /// The new epoch has begun. It holds what the nodes start from.
     Genesis,
 }
 
 impl UpgradeNote {
-    fn name(self) -> &'static str {
+    fn name(self) -> String {
         match self {
-            Self::Begun => "begun",
-            Self::Proof => "proof",
-            Self::Genesis => "genesis",
+            Self::Begun => "begun".into(),
+            Self::Proof => "proof".into(),
+            Self::Ends => "ends".into(),
+            Self::Departure(ends, node) => format!("departure-{ends:016x}-{node}"),
+            Self::Genesis => "genesis".into(),
         }
     }
 }
@@ -70,12 +77,29 @@ impl UpgradeFiles {
     }
 
     pub async fn delete(&self, note: UpgradeNote) -> Result<()> {
-        self.store.delete(NOTES, &[note.name().into()]).await
+        self.store.delete(NOTES, &[note.name()]).await
     }
 
     /// Whether a node of the release has ever run on this store.
     pub async fn has_marks(&self) -> Result<bool> {
         Ok(!self.store.folders(MARKS).await?.is_empty())
+    }
+
+    /// Whether a cluster that followed has ever run on it, so that the upgrade is over.
+    pub async fn has_successor_run(&self) -> Result<bool> {
+        Ok(!self.store.list(SUCCESSORS_MARKS).await?.is_empty())
+    }
+
+    /// The highest index that each shard has marked, by the bits of its group.
+    pub async fn marked_indexes(&self) -> Result<BTreeMap<u64, u64>> {
+        let mut indexes = BTreeMap::new();
+        for node in self.store.folders(MARKS).await? {
+            for (shard, marks) in self.true_marks(&format!("{MARKS}/{node}")).await?.1 {
+                let index: &mut u64 = indexes.entry(shard).or_default();
+                *index = marks.iter().map(|mark| mark.position.1).fold(*index, u64::max);
+            }
+        }
+        Ok(indexes)
     }
 
     /// The hashes of the tokens that the release has revoked.
@@ -92,22 +116,27 @@ impl UpgradeFiles {
     /// Leaves every true mark. No node may be running, since nodes copy the fence into their own files.
     pub async fn lift_fence(&self) -> Result<()> {
         for node in self.store.folders(MARKS).await? {
-            let (folder, mut kept, mut sequence) = (format!("{MARKS}/{node}"), Marks::new(), 0);
-            let mut names = self.store.list_at_once(&folder).await?;
-            names.retain(|name| name.split('-').all(|it| u64::from_str_radix(it, 16).is_ok()));
-            for name in &names {
-                let path = format!("{folder}/{name}");
-                let bytes = self.store.get(&path).await?.ok_or(Error::Busy)?;
-                for (shard, marks) in frame::decode::<Marks>(&path, self.ledger, &bytes)? {
-                    kept.entry(shard).or_default().extend(marks.into_iter().filter(|it| *it != FENCE));
-                }
-                let own = name.split('-').next().and_then(|it| u64::from_str_radix(it, 16).ok());
-                sequence = sequence.max(own.unwrap_or_default());
-            }
-            self.add_marks(&folder, sequence + 1, &kept).await?;
+            let folder = format!("{MARKS}/{node}");
+            let (names, kept) = self.true_marks(&folder).await?;
+            let sequences = names.iter().filter_map(|it| u64::from_str_radix(it.split('-').next()?, 16).ok());
+            self.add_marks(&folder, sequences.max().unwrap_or(0) + 1, &kept).await?;
             self.store.delete(&folder, &names).await?;
         }
         Ok(())
+    }
+
+    /// The names of one node's files, and all their marks but the fence.
+    async fn true_marks(&self, folder: &str) -> Result<(Vec<String>, Marks)> {
+        let (mut names, mut kept) = (self.store.list_at_once(folder).await?, Marks::new());
+        names.retain(|name| name.split('-').all(|it| u64::from_str_radix(it, 16).is_ok()));
+        for name in &names {
+            let path = format!("{folder}/{name}");
+            let bytes = self.store.get(&path).await?.ok_or(Error::Busy)?;
+            for (shard, marks) in frame::decode::<Marks>(&path, self.ledger, &bytes)? {
+                kept.entry(shard).or_default().extend(marks.into_iter().filter(|it| *it != FENCE));
+            }
+        }
+        Ok((names, kept))
     }
 
     /// The file belongs to no start of the node, and supersedes no other. Readers cache files by name, so each name is new.

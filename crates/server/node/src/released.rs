@@ -1,5 +1,7 @@
 //! What an upgrade reads in a data directory of 657d967a. The layouts are that release's, and never change.
 
+mod log;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -8,13 +10,16 @@ use borsh::BorshDeserialize;
 use tollgate_directory::{Credential, NodeRecord, TagKey};
 use tollgate_payment::Ledger;
 use tollgate_storage::{FailureKind, small_file::Pair};
+use tollgate_topology::NodeId;
+
+pub(crate) use log::Log;
 
 const VERSION: u32 = 11;
 
 /// How its `identity` file begins.
 #[derive(BorshDeserialize)]
 pub(crate) struct Identity {
-    _node: u32,
+    pub node: NodeId,
     pub ledger: Ledger,
     pub tag_key: TagKey,
 }

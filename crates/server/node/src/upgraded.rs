@@ -1,19 +1,22 @@
 //! A node's first start on the data of 657d967a. Once `tollgate upgrade` has begun the new epoch, the node sets that data aside
-//! and becomes a founder of the new cluster, which loads its shards like any restored one. Until then it changes nothing.
+//! and becomes a founder of the new cluster, which loads its shards like any restored one. Before that, it [leaves](StoppedNode::leave) the old cluster.
 //!
 //! The genesis comes through the archive. It lacks its one secret there, the tag key, which each node has from its old data.
+
+mod leaving;
 
 use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::BorshDeserialize;
-use tollgate_archive::{UpgradeFiles, UpgradeNote};
+use tollgate_archive::{Finding, UpgradeFiles, UpgradeNote};
 use tollgate_directory::{Genesis, JoinInfo, NodeLifecycle, TagKey};
 use tollgate_payment::LedgerId;
 
 use crate::data_dir::{DataDir, VERSION};
 use crate::{config::NodeConfig, released};
+pub use leaving::{Departure, LogEnds, StoppedNode, come_back};
 
 /// Holds the new identity while the old data is set aside, which leaves names like this one where they are.
 const SUCCESSOR: &str = "set-aside-successor";
@@ -62,17 +65,25 @@ async fn await_genesis(config: &NodeConfig, ledger: LedgerId) -> Result<Genesis>
             format!("{data} is from the release 657d967a, and its upgrade needs the archive")
         })
     };
+    let mut left = None;
     for looks in 0_u64.. {
         if let Some(bytes) = read(UpgradeNote::Genesis).await? {
             let mut bytes = &bytes[..];
             ensure!(u32::deserialize(&mut bytes)? == VERSION, "start the build that ran `tollgate upgrade`");
             return Ok(borsh::from_slice(bytes)?);
         }
-        if read(UpgradeNote::Begun).await?.is_none() {
+        let has_begun = read(UpgradeNote::Begun).await?.is_some();
+        let followed = follow_proof(config, ledger, &mut left).await;
+        if !has_begun {
+            followed?;
             break;
         }
         if looks % 60 == 0 {
-            tracing::warn!("this node waits for `tollgate upgrade`. If that has stopped, run it again");
+            let error = followed.err().map(|error| format!("{error:#}"));
+            tracing::warn!(
+                error,
+                "this node waits for `tollgate upgrade`. If that has stopped, run it again"
+            );
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -80,6 +91,26 @@ async fn await_genesis(config: &NodeConfig, ledger: LedgerId) -> Result<Genesis>
         "{data} is from the release 657d967a, and has not been changed. Start every node once more with that release, \
          stop the clients, and run `tollgate upgrade` of this build. docs/upgrade-and-restore.md has the steps"
     )
+}
+
+/// Leaves the old cluster once there is a proof, and comes back if that is withdrawn. `left` is the proof that it has answered.
+async fn follow_proof(config: &NodeConfig, ledger: LedgerId, left: &mut Option<u64>) -> Result<()> {
+    let mut stores = Vec::new();
+    for location in config.required_archive()? {
+        stores.push(UpgradeFiles { store: location.store()?, ledger });
+    }
+    let Some(ends) = Finding::ask_all(stores.iter().map(|it| it.read(UpgradeNote::Ends))).await.known()?
+    else {
+        return come_back(&config.data_dir);
+    };
+    let ends: LogEnds = borsh::from_slice(&ends)?;
+    if *left != Some(ends.id)
+        && let Some(node) = StoppedNode::open(&config.data_dir)?
+    {
+        node.leave(&ends, &stores).await?;
+        *left = Some(ends.id);
+    }
+    Ok(())
 }
 
 /// It fails only if no store answers.

@@ -4,6 +4,7 @@
 //! That release's logs hold entries that no witness has marked, so they cannot be used. The ledger instead goes through the
 //! archive, as in a restore. Each step leaves a note there, so the command may be killed and repeated, from any machine.
 
+mod departures;
 mod old_cluster;
 mod proof;
 mod raise;
@@ -25,7 +26,7 @@ use tollgate_restore::{Founding, OldEpoch, Plan};
 use tollgate_topology::Timestamp;
 
 use crate::{audit::saved_issuer, restore::open_all, stores::StoreArgs};
-use old_cluster::{OldCluster, views_in};
+use old_cluster::{OldCluster, data_dirs_in};
 use proof::{GO_BACK, Proof};
 use successor::FirstWitnesses;
 
@@ -96,7 +97,9 @@ pub async fn run(args: Args) -> Result<()> {
     let latest = OldEpoch::open(stores.clone(), Some(0)).await.context("every store must answer")?;
     let ledger = Ledger { id: latest.ledger(), issuer: saved_issuer(&admin_dir, latest.ledger())? };
     let beside = admin_dir.canonicalize()?.parent().context("--admin-dir has no parent")?.to_owned();
-    let views = args.view.clone().map_or_else(|| views_in(&beside), |view| Ok(vec![view]))?;
+    let data_dirs = data_dirs_in(&beside)?;
+    let views =
+        args.view.clone().map_or_else(|| data_dirs.iter().map(|it| it.join("view")).collect(), |it| vec![it]);
     let upgrade = Upgrade {
         ledger,
         files: stores
@@ -105,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
             .collect(),
         stores,
         witnesses: FirstWitnesses::described_by(&args, &beside)?,
-        old: OldCluster { views, connect: args.connect, admin_dir },
+        old: OldCluster { views, data_dirs, connect: args.connect, admin_dir },
         patience: args.wait,
         scratch: args.scratch,
     };
@@ -119,7 +122,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Upgrade {
     async fn go_on(&self) -> Result<()> {
-        if self.old.view().is_err() && !self.files[0].has_marks().await? {
+        let was_never_old = self.old.view().is_err() && !self.files[0].has_marks().await?;
+        let is_over =
+            self.read(UpgradeNote::Genesis).await?.is_some() && self.files[0].has_successor_run().await?;
+        if was_never_old || (is_over && !self.old.connect.endpoints.is_empty()) {
             ensure!(
                 self.old.connect.endpoints.is_empty(),
                 "cannot reach the cluster; check --endpoints and --ca"
@@ -153,6 +159,7 @@ impl Upgrade {
         let proof = match self.read(UpgradeNote::Proof).await? {
             Some(proof) => proof,
             None => {
+                self.withdraw_proof().await?;
                 let has_begun = self.read(UpgradeNote::Begun).await?.is_some();
                 self.old
                     .connect(self.ledger)
@@ -174,7 +181,7 @@ impl Upgrade {
     async fn found(&self, mut proof: Proof) -> Result<Vec<u8>> {
         self.witnesses.write(&self.witnesses.lay_out(self.ledger, &proof.inheritance)?)?;
         self.witnesses.local.iter().try_for_each(LocalCluster::save)?;
-        self.await_stop(&proof).await?;
+        self.await_departures(&proof).await?;
         let revoked = self.revocations().await?;
         proof.inheritance.credentials.retain(|it| !revoked.contains(&it.token_sha256));
         let mut genesis = Genesis { revoked, ..self.witnesses.lay_out(self.ledger, &proof.inheritance)? };
@@ -196,6 +203,7 @@ impl Upgrade {
             let nodes = self.old.view()?.nodes;
             let (running, _) = self.old.running(&nodes).await?;
             ensure!(running.is_empty(), "stop {} first, or the fence would come back", running.join(", "));
+            self.withdraw_proof().await?;
             for files in &self.files {
                 files.lift_fence().await?;
             }

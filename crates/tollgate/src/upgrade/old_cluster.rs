@@ -20,6 +20,8 @@ const COPY_THE_VIEW: &str =
 pub struct OldCluster {
     /// Files that may be a node's view. The newest counts.
     pub views: Vec<PathBuf>,
+    /// The data directories of the nodes on this machine.
+    pub data_dirs: Vec<PathBuf>,
     pub connect: ConnectArgs,
     pub admin_dir: PathBuf,
 }
@@ -46,7 +48,7 @@ pub struct Group {
     pub group: GroupId,
     pub range: IdRange,
     leader: Option<NodeId>,
-    voters: Vec<NodeId>,
+    pub voters: Vec<NodeId>,
 }
 
 #[derive(Deserialize)]
@@ -140,10 +142,10 @@ impl OldCluster {
     }
 }
 
-/// Where the nodes' views are if their folders lie beside the `admin` folder, as `init` and `up` write them.
-pub fn views_in(folder: &Path) -> Result<Vec<PathBuf>> {
+/// The nodes' data directories, if their folders lie beside the `admin` folder, as `init` and `up` write them.
+pub fn data_dirs_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let folders = std::fs::read_dir(folder)?.flatten().map(|entry| entry.path());
-    Ok(folders.map(|it| it.join("data/view")).filter(|it| it.exists()).collect())
+    Ok(folders.map(|it| it.join("data")).filter(|it| it.join("view").exists()).collect())
 }
 
 impl Look {

@@ -5,18 +5,19 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tollgate_archive::UpgradeNote;
 use tollgate_directory::{Credential, NodeRecord, Settings};
 use tollgate_export::{Exporter, Limits, Source, Worker};
+use tollgate_node::upgraded::LogEnds;
 use tollgate_restore::Contents;
 
 use super::Upgrade;
 use super::old_cluster::Look;
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+pub const LOOK_EVERY: Duration = Duration::from_millis(250);
 const QUIET_FOR: Duration = Duration::from_secs(3);
 /// An idle shard logs its time every 5 s, and only then reads the marks.
 const HALTED_WITHIN: Duration = Duration::from_secs(40);
@@ -39,7 +40,9 @@ pub struct Proof {
     /// Later than any time or watermark that a client has been told.
     pub time_us: u64,
     /// The nodes that were running.
-    running: Vec<NodeRecord>,
+    pub running: Vec<NodeRecord>,
+    /// A proof that 1.0.0 made has none.
+    pub ends: Option<LogEnds>,
     pub inheritance: Inheritance,
 }
 
@@ -101,6 +104,8 @@ impl Upgrade {
         };
         let prove = async {
             until(HALTED_WITHIN, &mut is_halted).await?;
+            // The next look shows that the archive has all that these entries hold.
+            let indexes = until(HALTED_WITHIN, async || self.marked_indexes().await).await?;
             // Nothing is uploaded any more, but a follower may have yet to hear of the last upload.
             let is_archived = async || is_halted().await.and_then(|it| it.check_archived().map(|()| it));
             let look = until(QUIET_FOR, is_archived).await?;
@@ -116,36 +121,11 @@ impl Upgrade {
                 "the archive has other coins or shards than the cluster"
             );
             let running = inheritance.nodes.iter().filter(|it| look.is_up(it.id)).cloned().collect();
-            Ok(Proof { contents, time_us: look.next_second() * 1_000_000, running, inheritance })
+            let voters = look.status.shards.iter().map(|it| it.voters.clone()).collect();
+            let ends = Some(LogEnds { id: rand::random(), indexes, voters });
+            Ok(Proof { contents, time_us: look.next_second() * 1_000_000, running, ends, inheritance })
         };
         prove.await.context(GO_BACK)
-    }
-
-    /// A shard that cannot reach the archive may pass the fence after an election, so the nodes are watched to their end.
-    pub(super) async fn await_stop(&self, proof: &Proof) -> Result<()> {
-        let mut named = Vec::new();
-        loop {
-            let (running, has_records) = self.old.running(&proof.running).await?;
-            if has_records {
-                self.delete(UpgradeNote::Proof).await?;
-                bail!("a node has taken a payment since the proof: {GO_BACK}");
-            }
-            if running.is_empty() {
-                return Ok(());
-            }
-            if named.is_empty() {
-                println!(
-                    "The archive is complete, with {} in {} coins, and the old cluster accepts nothing more.\n\
-                     Now stop every node, or restart it with this build.",
-                    proof.contents.unspent, proof.contents.coins
-                );
-            }
-            if named != running {
-                eprintln!("Waiting for {} to stop...", running.join(", "));
-            }
-            named = running;
-            sleep(LOOK_EVERY).await;
-        }
     }
 
     async fn inheritance(&self, look: &Look) -> Result<Inheritance> {

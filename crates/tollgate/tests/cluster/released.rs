@@ -176,6 +176,42 @@ async fn only_an_upgrade_without_a_proof_can_be_cancelled() {
 }
 
 #[tokio::test]
+async fn an_upgrade_waits_for_silent_nodes_until_they_have_left() {
+    let old = Released::unpack("657d967a-fenced").await;
+    let (here, elsewhere) = (old.local.node(2).data_dir(), old.local.dir().join("elsewhere"));
+    fs::rename(here, &elsewhere).unwrap();
+    let spawn = |words: &str| {
+        tokio::process::Command::from(old.command(words))
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    };
+    let mut upgrade = spawn(UPGRADE);
+    let mut said = BufReader::new(upgrade.stderr.take().unwrap()).lines();
+    assert_eq!(said.next_line().await.unwrap().unwrap(), "Waiting for node-3 to start with this build...");
+
+    let stores = "--set archive=../archive --set archive_mirrors=[\"../archive-mirror\"]";
+    let _node =
+        spawn(&format!("node --config node-3/node.toml --set data_dir={} {stores}", elsewhere.display()));
+    assert!(timeout(PATIENCE, upgrade.wait()).await.unwrap().unwrap().success());
+}
+
+/// The release writes no marks while it reaches no store. Without them, the logs' last payments lie beyond the proof.
+#[tokio::test]
+async fn an_upgrade_is_refused_and_can_be_cancelled_if_the_logs_have_payments_beyond_its_proof() {
+    let old = Released::unpack("657d967a-fenced").await;
+    for store in old.local.archive_dirs() {
+        fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
+    }
+    let before = checksums(&old, "node-?");
+    assert!(old.refusal(UPGRADE).contains("may have taken a payment since the proof"));
+    assert!(succeed(&mut old.command(&format!("{UPGRADE} --cancel"))).contains("There is no fence"));
+    assert_eq!(checksums(&old, "node-?"), before);
+    assert!(!old.local.archive_dir().join("epochs/000001").exists());
+}
+
+#[tokio::test]
 async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
     let mut old = Released::unpack("657d967a-fenced").await;
     let certificates = checksums(&old, "*/*.pem */*.key node-?/node.toml");
@@ -209,6 +245,9 @@ async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
         assert_eq!(kept, [true, false], "{} must set aside its old data, and nothing else", node.name);
     }
     spend_again(&mut old).await;
+
+    old.local.kill_all();
+    assert!(old.refusal(UPGRADE).contains("cannot reach the cluster"), "no format was raised");
 }
 
 /// These are the golden bytes of all that is stored. `scripts/record-format` records them.
