@@ -9,8 +9,10 @@ The row `KEY,1,234.50` under `owner,amount,note` minted 1.00.
 
 Each came from a guess: that a lone other column is the amount, that `owner` outranks `address`, and that a row which is no longer than the header has no stray comma.
 
-Now the amount's column must be named. If a header has both names of a column, a row in which both can be read and differ is refused. So is a row in which two neighbouring cells, between the owner and the cell after the amount, can be one number. A total settles that, since it shows any misread amount.
+Now the amount's column must be named. If a header has both names of a column, a row in which both can be read and differ is refused. So is a row in which unquoted neighbouring cells, which begin after the owner and no later than the amount, can be one number. A total settles that, since it shows any misread amount.
 
 Two simpler rules lost. Refusing every header with `owner` and `address` would refuse files with postal addresses, which the manual allows. Demanding as many fields as the header has does not catch the row above, which has just that many.
 
 The test of files that must be read alike had the header `owner,cents`, which is this bug. It now says `owner,amount`.
+
+The first fix joined only two cells, and only if they made a valid amount. Its tester (a model) still had 1 minted for `1,00,000`, and for `1,234.50` without `--decimals`, and had quoted cells refused. All three are in the tests now.

@@ -2,10 +2,9 @@
 //!
 //! The ledger has only the hash of a name as it was given. So an earlier spelling is found by trying each.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
-use caseless::Caseless;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
@@ -25,12 +24,16 @@ pub(crate) fn set_reference(name: &str) -> SetReference {
 
 /// The same for every spelling of a name.
 pub(crate) fn in_capitals(name: &str) -> String {
-    fold(name.trim().nfd()).to_uppercase().nfc().collect()
+    fold(&String::from_iter(name.trim().nfd())).to_uppercase().replace("I\u{307}", "I").nfc().collect()
 }
 
-/// Unicode's case folding, but for Turkish `ı` and `İ`, which it keeps apart from `I` and `i`.
-fn fold(text: impl Iterator<Item = char>) -> String {
-    String::from_iter(text.flat_map(char::to_uppercase).default_case_fold()).replace("i\u{307}", "i")
+fn fold(text: &str) -> String {
+    caseless::default_case_fold_str(text)
+}
+
+/// Turkish pairs `I` with `ı`, and `İ` with `i`.
+fn fold_turkish(text: &str) -> String {
+    fold(&text.replace('I', "ı").replace('İ', "i"))
 }
 
 /// The spelling of `name` that one of the sets has. Fails if there are too many to try.
@@ -38,22 +41,30 @@ pub(crate) fn find_spelling(name: &str, sets: &HashSet<SetReference>) -> Result<
     if sets.is_empty() {
         return Ok(None);
     }
-    let (sets, unfolded) = (BTreeSet::from_iter(sets.iter().copied()), unfolded());
-    for folded in BTreeSet::from([fold(name.chars()), fold(name.nfc()), fold(name.nfd())]) {
-        let spellings = Spellings::of(&folded, &unfolded);
-        ensure!(spellings.counts[0] <= MOST_SPELLINGS, "the name is too long to be compared with that set's");
-        if let Some(spelling) = spellings.find(Sha256::new_with_prefix(SET_DOMAIN), 0, &sets) {
-            return Ok(Some(spelling));
+    let (sets, mut tried) = (BTreeSet::from_iter(sets.iter().copied()), HashSet::new());
+    for fold in [fold, fold_turkish] {
+        let unfolded = unfolded(fold);
+        for encoded in [name.to_owned(), name.nfc().collect(), name.nfd().collect()] {
+            let spellings = Spellings::of(&fold(&encoded), &unfolded);
+            ensure!(
+                spellings.counts[0] <= MOST_SPELLINGS,
+                "the name is too long to be compared with that set's"
+            );
+            if tried.insert(spellings.steps.clone())
+                && let Some(spelling) = spellings.find(Sha256::new_with_prefix(SET_DOMAIN), 0, &sets)
+            {
+                return Ok(Some(spelling));
+            }
         }
     }
     Ok(None)
 }
 
 /// The other characters that fold to each text, as `ß` does to `ss`. Those that nobody types are left out, such as ligatures.
-fn unfolded() -> HashMap<String, Vec<char>> {
-    let mut unfolded = HashMap::<_, Vec<_>>::new();
+fn unfolded(fold: fn(&str) -> String) -> BTreeMap<String, Vec<char>> {
+    let mut unfolded = BTreeMap::<_, Vec<_>>::new();
     for character in ('\0'..=char::MAX).filter(|it| it.is_lowercase() || it.is_uppercase()) {
-        let folded = fold([character].into_iter());
+        let folded = fold(&String::from(character));
         if character.nfkc().eq([character]) && folded.chars().ne([character]) {
             unfolded.entry(folded).or_default().push(character);
         }
@@ -70,7 +81,7 @@ struct Spellings {
 }
 
 impl Spellings {
-    fn of(folded: &str, unfolded: &HashMap<String, Vec<char>>) -> Self {
+    fn of(folded: &str, unfolded: &BTreeMap<String, Vec<char>>) -> Self {
         let (mut steps, mut counts) = (vec![Vec::new(); folded.len()], vec![1; folded.len() + 1]);
         for (at, character) in folded.char_indices().rev() {
             steps[at].push((character.into(), at + character.len_utf8()));
@@ -131,5 +142,6 @@ mod tests {
             assert_eq!(in_capitals(one), in_capitals(other));
         }
         assert_eq!(find("ete", "été"), None);
+        assert_eq!(find("initial-distribution-ii", "other"), None);
     }
 }

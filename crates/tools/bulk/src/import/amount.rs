@@ -57,11 +57,11 @@ impl AmountFormat {
         minor_units.with_context(|| format!("an amount is at most {} minor units", u64::MAX))
     }
 
-    /// Whether it is an amount under any decimal mark that the file may have.
+    /// Whether its commas may group digits, or one may be its decimal mark.
     pub fn may_be_amount(self, text: &str) -> bool {
-        MARKS
-            .iter()
-            .any(|&mark| Self { decimal_mark: self.decimal_mark.or(Some(mark)), ..self }.parse(text).is_ok())
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
+        let as_decimal = Self { decimal_mark: self.decimal_mark.or(Some(',')), ..self };
+        (is_grouped(whole) && is_digits(fraction)) || (!text.ends_with(',') && as_decimal.parse(text).is_ok())
     }
 
     /// The decimal mark, as given or as the number shows it.

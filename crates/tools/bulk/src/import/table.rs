@@ -10,6 +10,8 @@ use super::{MOST_ROWS_SHOWN, listed};
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header or the first coin is looked for in this many rows.
 const MOST_TITLE_ROWS: usize = 100;
+/// The most that an amount can have, in groups of two digits.
+const MOST_COMMAS: usize = 9;
 /// Half of an address. A shorter cell was probably never meant as one.
 const SHORTEST_MISTYPED_OWNER: usize = 32;
 /// The names of the two columns. If a header has both names of one, the first counts, and the second must not contradict it.
@@ -55,8 +57,8 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
             continue;
         }
         let line = lines.of_row_at(position.byte() as usize);
-        let may_be_split = separator == b',' && !has_total;
-        match layout.parse(&row, format, may_be_split) {
+        let written = &text[position.byte() as usize..reader.position().byte() as usize];
+        match layout.parse(&row, format, (!has_total).then_some(written)) {
             Ok(None) => table.zero_rows += 1,
             Ok(Some(output)) => {
                 let total = table.total.checked_add(output.amount.get());
@@ -148,8 +150,13 @@ impl Layout {
         }))
     }
 
-    /// `None` if the amount is zero.
-    fn parse(&self, row: &StringRecord, format: AmountFormat, may_be_split: bool) -> Result<Option<Output>> {
+    /// `None` if the amount is zero. `written` is the row as the file has it, if it must be searched for a split number.
+    fn parse(
+        &self,
+        row: &StringRecord,
+        format: AmountFormat,
+        written: Option<&str>,
+    ) -> Result<Option<Output>> {
         for (column, cell) in filled(row).filter(|(column, _)| ![self.owner, self.amount].contains(column)) {
             ensure!(!self.header.is_empty(), "it has more than an owner and an amount; {NEEDS_A_HEADER}");
             ensure!(
@@ -178,8 +185,10 @@ impl Layout {
             .with_context(|| format!("the amount \"{:.70}\"", amount.escape_debug().to_string()))?;
         self.ensure_agreement(row, (self.owner, self.second_owner), Address::parse_or_key)?;
         self.ensure_agreement(row, (self.amount, self.second_amount), |cell| format.parse(cell))?;
-        if may_be_split && let Some(number) = self.split_number(row, format) {
-            bail!("{number:?} may be one number or two; quote it if it is one, or else give --expect-total");
+        if let Some(number) = written.and_then(|it| self.split_number(row, it, format)) {
+            bail!(
+                "{number:?} may be one number or several; quote it if it is one, or else give --expect-total"
+            );
         }
         Ok(Amount::new(amount).map(|amount| Output { owner, amount }))
     }
@@ -202,14 +211,13 @@ impl Layout {
         }
     }
 
-    /// Two cells that may be one number with a comma in it, in which case the amount was misread. A row may leave out its last
+    /// Cells that may be one number with commas in it, in which case the amount was misread. A row may leave out its last
     /// fields, so their count does not tell. The owner is in its column, so nothing before it was split.
-    fn split_number(&self, row: &StringRecord, format: AmountFormat) -> Option<String> {
-        let joined =
-            |column| Some(format!("{},{}", row.get(column)?.trim_start(), row.get(column + 1)?.trim_end()));
-        (self.owner + 1..=self.amount)
-            .filter_map(joined)
-            .find(|it| !it.ends_with(',') && format.may_be_amount(it))
+    fn split_number(&self, row: &StringRecord, written: &str, format: AmountFormat) -> Option<String> {
+        let cells = Vec::from_iter(row);
+        let runs_from = |first| (first + 1..cells.len()).take(MOST_COMMAS).map(move |last| first..=last);
+        let joined = (self.owner + 1..=self.amount).flat_map(runs_from).map(|run| cells[run].join(","));
+        joined.into_iter().find(|it| written.contains(it) && format.may_be_amount(it.trim()))
     }
 }
 
@@ -269,6 +277,8 @@ mod tests {
             "\u{feff}Owner,Amount\r\n\"KEY\", 5\r\n\r\nKEY,7\r\n",
             "owner,amount\rKEY,5\rKEY,7\r",
             "owner,amount,year,balance\nKEY,5,2027,5\nKEY,7,2027,",
+            "owner,amount,branch\nKEY,\"5\",\"101\"\nKEY,7,\"101\"",
+            "owner;amount;branch\nKEY;5;101\nKEY;7;101",
             "amount,branch,owner\n5,234,KEY\n7,234,KEY",
             "sep=;\nAddress;Balance\nKEY;5\nKEY;7",
             "5\tKEY\n7\tKEY",
@@ -308,6 +318,8 @@ mod tests {
             ("owner,amount,balance\nKEY,5,7", "line 2: the columns `amount` and `balance` differ"),
             ("owner,amount,note\nKEY,1,234", "line 2: \"1,234\" may be one number"),
             ("owner,limit,amount,note\nKEY,1,000,50", "line 2: \"1,000\" may be one number"),
+            ("owner,amount,note\nKEY,1,234.50", "may be one number"),
+            ("owner,amount,note,branch\nKEY,1,00,000", "may be one number"),
             ("owner,amount\nKEY,0", "no coins"),
             ("PK\x03\x04", "save it as CSV"),
         ];
