@@ -5,7 +5,7 @@ the options that lost. The rest gives the problem, the measurements and our wron
 [the architecture](../docs/architecture.md), which also defines the terms.
 
 It has four folders, each with a full index: [decisions](decisions/README.md), [open bugs](open-bugs/README.md), [fixed bugs](fixed-bugs/README.md), and
-[what was retired](retired/README.md). This page sorts the decisions by subject.
+[what was retired](retired/README.md). [Suspected faults without a test](untested.md) have a list. This page sorts the decisions by subject.
 
 If you are new, start with [fabric-x.md](decisions/fabric-x.md), [claim-protocol.md](decisions/claim-protocol.md) and [witnesses.md](decisions/witnesses.md). Then read
 [twins.md](decisions/twins.md) and [damaged-logs.md](decisions/damaged-logs.md), on the two double spends that our tests missed.

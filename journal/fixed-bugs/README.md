@@ -53,6 +53,7 @@
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
+- [`old-ledger` counted an expired payment as unanswered for 30 s](expired-counted-as-unanswered.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
@@ -160,6 +161,7 @@
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
 - [A majority on old disks spent coins twice](old-majority.md)
+- [Nodes of 657d967a acked payments after "The upgrade is finished", and those coins were spent again](old-nodes-pass-the-fence.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](old-statuses-all-late.md)
 - [Statuses of old payments were refused above 2,000 a second](old-statuses-refused.md)
 - [A member of the directory on an old disk could confirm a revoked token](old-voter-confirms-revoked-token.md)
@@ -177,6 +179,7 @@
 - [Many quiet groups make the log tens of times larger than its entries](outlines-outpace-copying.md)
 - [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
 - [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
+- [A test of the archive's outage failed on one `overloaded`](overloaded-taken-for-a-refusal.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](overwritten-in-an-outage.md)
 - [An election that overwrites an entry stops a shard while one store is down](overwritten-with-a-store-down.md)
@@ -328,6 +331,7 @@
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
+- [`upgrade` said "The upgrade is finished", and had raised no format](upgrade-says-finished.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)
 - [A view with 64 leaders that the directory had lost unnoticed could spread](view-with-64-lost-leaders.md)

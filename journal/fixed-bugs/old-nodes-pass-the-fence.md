@@ -24,3 +24,7 @@ The reader goes by the sizes of entries. An entry of an election or of the time 
 A second fence in the old cluster's own state would have been simpler, but that release refuses `max_lifetime_s = 0`.
 
 The rule was argued, and not modelled. It trusts that the disks which report are the nodes' newest.
+
+## The script again
+
+As it stood, it passed four times without setting its scene: the command no longer ends early, and after the 40 s that the script then waits, the old nodes acked nothing. [With a shorter wait](../script-patches/suspects7.patch) they acked 23 and 9 payments. Both times the upgrade refused, and after `--cancel` the old release had every one.

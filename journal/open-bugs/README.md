@@ -1,5 +1,6 @@
 # Open bugs
 
+- [Some alarms and probes mislead](alarms-and-probes-mislead.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
@@ -10,12 +11,29 @@
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
+- [The index's listener lacks the guards of a node's](index-listener-lacks-guards.md)
+- [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
+- [Malformed payments are not charged to a rate limit](malformed-payments-are-free.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
+- [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
+- [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
+- [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
+- [One zone can come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
+- [A token's quota of coins is miscounted both ways](quota-of-coins-miscounts.md)
+- [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
+- [A removed node is still let in](removed-node-is-let-in.md)
+- [Repeating a failed `revoke` revokes the name's new token](repeated-revoke-hits-a-new-token.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
+- [A revoked token still gets some answers](revoked-token-gets-answers.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [A restore misses a rotation of which no trace is left](rotation-without-a-trace.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
+- [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
+- [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
+- [The upgrade from 657d967a goes wrong beside absent nodes](upgrade-beside-absent-nodes.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
+- [A burst of wide sweeps takes a node past its memory limit](wide-sweeps-fill-memory.md)
+- [A node that hung ousts its replacement](woken-twin-ousts-its-replacement.md)

@@ -1,0 +1,40 @@
+# Suspected faults that have no test yet
+
+Reviewers (models) found these by reading the code and this journal, or saw them once. None has been shown by a test that we keep. Each should get one, and then an entry among the [open bugs](open-bugs/README.md).
+
+## Wrong answers and lost data
+
+| fault | more |
+| --- | --- |
+| A validator that is reverted with its memory matches a reply to a request by 20 bits of a hash. | [entry](fixed-bugs/reverted-validator.md) |
+| A leader that is reverted with its memory can repeat a read's token. | [entry](decisions/witnesses.md) |
+| With one replica, a muster after `witness abandon` asks nobody. | [entry](decisions/breaking-witnesses.md) |
+| A clone of a store that keeps inodes and times passes for the original. | [entry](fixed-bugs/complete-copies.md) |
+| A bit that flips in memory after a payment's check is archived so. | [entry](fixed-bugs/damaged-commit.md) |
+| A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
+| `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
+
+## Security
+
+| fault | more |
+| --- | --- |
+| By default the issuer is its own recovery owner, and its key lies beside `admin.token`. | [manual](../docs/policies.md) |
+| The index insists on TLS to PostgreSQL only with `sslmode=require`. | [manual](../docs/balances.md) |
+| A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
+| A node that is paused with its clock serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
+| A client that knows the issuer's policy and a set's name can delay its import. | [entry](decisions/issuer-rotation.md) |
+
+## Stops and delays
+
+| fault | more |
+| --- | --- |
+| Shards stop if one witness is down and another restarts, or if rival leaders have each marked one and the third restarts. | [entry](fixed-bugs/tied-marks.md) |
+| A voter with the longest log that reaches no witness binds a restarted partner. | [entry](decisions/breaking-witnesses.md) |
+| On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
+| After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
+| No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
+| A node on an empty disk refuses to start if one store is damaged. | [manual](../docs/deployment.md) |
+| Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
+| Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
+| Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
+| The Rust client may give up a large batch on a narrow link, since its window counts requests and not bytes. | `client/src/dispatch/pool.rs` |

@@ -1,0 +1,138 @@
+"""Plays each scene, which must show its bug. A scene exits 1 if it does, 0 if not, and 2 if it could not be set."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+# A bug that shows once is open, and some scenes depend on timing.
+TRIES = 4
+MOST_SECONDS = 400
+SHOWN = "the scene shows that"
+
+
+def play(scene):
+    script, *words = scene.split()
+    command = ["timeout", "--kill-after=20", str(MOST_SECONDS), sys.executable]
+    for _ in range(TRIES):
+        played = subprocess.run(
+            [*command, Path(__file__).with_name(f"{script}.py"), *words],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        print(played.stdout, played.stderr)
+        assert "BUG:" not in played.stdout, SHOWN + played.stdout.partition("BUG:")[2]
+    if played.returncode:
+        pytest.fail(f"the scene could not be set, and exited {played.returncode}")
+
+
+def test_two_clocks_expire_early():
+    with known_bug("two-clocks-expire-early", SHOWN):
+        play("two_of_six_clocks")
+
+
+@pytest.mark.parametrize("scene", ["removed_node witness", "removed_node token", "removed_node ready"])
+def test_removed_node_is_let_in(scene):
+    with known_bug("removed-node-is-let-in", SHOWN):
+        play(scene)
+
+
+@pytest.mark.parametrize("scene", ["quota_is_bypassed", "quota_counts_swept_coins"])
+def test_quota_of_coins_miscounts(scene):
+    with known_bug("quota-of-coins-miscounts", SHOWN):
+        play(scene)
+
+
+def test_wide_sweeps_fill_memory():
+    with known_bug("wide-sweeps-fill-memory", SHOWN):
+        play("wide_sweeps")
+
+
+def test_revoked_token_gets_answers():
+    with known_bug("revoked-token-gets-answers", SHOWN):
+        play("revoked_token_reads_the_ledger")
+
+
+def test_repeated_revoke_hits_a_new_token():
+    with known_bug("repeated-revoke-hits-a-new-token", SHOWN):
+        play("revoke_repeat_hits_new_token")
+
+
+@pytest.mark.parametrize("scene", ["index_holds_any_connections", "index_keeps_old_certificate"])
+def test_index_listener_lacks_guards(scene):
+    with known_bug("index-listener-lacks-guards", SHOWN):
+        play(scene)
+
+
+def test_malformed_payments_are_free():
+    with known_bug("malformed-payments-are-free", SHOWN):
+        play("malformed_payments_are_free")
+
+
+@pytest.mark.parametrize(
+    "scene", ["stand_in_gives_a_zone_the_quorum", "witness_remove_gives_a_zone_the_quorum"]
+)
+def test_one_zone_gets_the_quorum(scene):
+    with known_bug("one-zone-gets-the-quorum", SHOWN):
+        play(scene)
+
+
+@pytest.mark.parametrize("scene", ["unseen_witness_restart", "one_cut_link_stops_repairs"])
+def test_one_cut_link_is_believed(scene):
+    with known_bug("one-cut-link-is-believed", SHOWN):
+        play(scene)
+
+
+@pytest.mark.parametrize("scene", ["upgrade_puts_down_nodes_together", "upgrade_beside_a_hung_node"])
+def test_upgrade_beside_absent_nodes(scene):
+    with known_bug("upgrade-beside-absent-nodes", SHOWN):
+        play(scene)
+
+
+def test_woken_twin_ousts_its_replacement():
+    with known_bug("woken-twin-ousts-its-replacement", SHOWN):
+        play("woken_twin_ousts_its_stand_in")
+
+
+def test_rebuild_amid_a_move():
+    with known_bug("rebuild-amid-a-move", SHOWN):
+        play("rebuild_amid_a_move")
+
+
+def test_newest_disks_after_a_backup():
+    with known_bug("newest-disks-after-a-backup", SHOWN):
+        play("newest_disks_after_a_backup")
+
+
+def test_two_slow_clocks_refuse():
+    with known_bug("two-slow-clocks-refuse", SHOWN):
+        play("slow_clocks_refuse")
+
+
+@pytest.mark.parametrize("scene", ["narrow_node_keeps_leading", "lossy_node_keeps_leading"])
+def test_node_with_a_bad_link_keeps_leading(scene):
+    with known_bug("node-with-a-bad-link-keeps-leading", SHOWN):
+        play(scene)
+
+
+@pytest.mark.parametrize("scene", ["read_back_needs_the_leader", "old_statuses_at_slow_stores"])
+def test_look_ups_blame_a_sound_archive(scene):
+    with known_bug("look-ups-blame-a-sound-archive", SHOWN):
+        play(scene)
+
+
+@pytest.mark.parametrize(
+    "scene",
+    [
+        "outage_raises_no_critical_alert",
+        "quota_fires_critical_alert",
+        "false_no_witness_quorum",
+        "never_ready_after_a_new_disk",
+    ],
+)
+def test_alarms_and_probes_mislead(scene):
+    with known_bug("alarms-and-probes-mislead", SHOWN):
+        play(scene)
