@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug
 
 # A bug that shows once is open, and some scenes depend on timing.
 TRIES = 4
