@@ -20,3 +20,9 @@ An index that began from a later export lacks those entries, so it reads the who
 A column in `hooks` for how far each was served would have spared the repeats, but the dumps of 1.0.0 would no longer load. A trigger would have spared the search, but it goes into the dump, or is dropped with the table.
 
 A webhook that is newer than the backup [is still lost](../open-bugs/webhooks-newer-than-their-backup.md).
+
+## Review
+
+A tester of the fixes (a model) found two gaps. If one shop had set its webhook again, the duplicate key made PostgreSQL drop the whole dump, and that shop missed the outage's payments. So a trigger now merges such a row after all, at the price of one more complaint when a dump is loaded first.
+And a hook that was put back after the index had met a restore was never told of it. `a_hook_that_is_put_back_after_a_restore_is_told_of_it` covers both.
+The manual's command for SQLite also gave up on a row after 10 s beside an index that was catching up. It now waits.

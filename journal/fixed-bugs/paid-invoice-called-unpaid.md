@@ -18,4 +18,5 @@ The index trails the ledger by about a second, and stands still while any shard 
 
 That alone is not enough, since a payment that falls short makes the list non-empty. So once their time is up, the Rust and Python SDKs ask once more, with `wait_for=now`. Go and TypeScript never say "no".
 
-A tester of the clients (a model) got the same answer from an index that began from an export after the payment. A request has no time, so there the SDKs fail instead of saying "no", unless Python is given `since`. `an_index_starts_from_an_export_and_knows_nothing_before_it` checks that.
+A tester of the clients (a model) got the same answer from an index that began from an export after the payment. A request has no time, so there the SDKs fail instead of saying "no". `an_index_starts_from_an_export_and_knows_nothing_before_it` checks that.
+Our first fix let Python take the order's time and search from there. A tester of the fixes (a model) showed that this hid a payment after an outage, when timestamps are behind the clock, so we removed it.

@@ -18,3 +18,5 @@ SIGTERM now empties the log into the file. That does nothing for a kill, so each
 It does not delete them itself, since the log may hold the only copy of a webhook.
 
 We first meant to note in each commit which count the file had then. But a checkpoint writes the header before it syncs, so a power cut could have made a sound pair look foreign. A log that 1.0.0 left has no counts, and is not judged.
+
+A tester of the fixes (a model) found that SIGTERM amid a checkpoint exited 0 and left the file malformed without its log. SQLite reports a busy checkpoint in a row, which we ignored. The index now tries until the log is empty, and fails after a minute. The test is `closing_goes_on_until_a_busy_log_is_empty`.

@@ -20,6 +20,7 @@ from tollgate import (
     Denied,
     Index,
     InsufficientFunds,
+    MaybePaidEarlier,
     Output,
     Payment,
     PaymentRequest,
@@ -115,6 +116,18 @@ def test_only_a_payment_that_the_ledger_has_is_refunded(
     # A payment that was lost and then accepted again has another timestamp.
     for shift_us in (-1, 0, 1):
         assert index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us)).outputs[0].amount == 30
+
+
+def test_an_index_that_began_from_an_export_never_says_unpaid(
+    index: Index, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    request, read = (
+        PaymentRequest(index.ledger_id, SecretKey.generate().address, 30, "order"),
+        httpx.Response.json,
+    )
+    monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | {"start_us": "7"})
+    with pytest.raises(MaybePaidEarlier, match="timestamp 7"):
+        index.wait_for_invoice(request, timeout_s=0)
 
 
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:

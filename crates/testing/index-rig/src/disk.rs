@@ -50,7 +50,7 @@ impl Disk {
             }
             Self::Postgres(server) => {
                 let dump = |part| server.client("pg_dump", &["--table=hooks", part]);
-                Ok((dump("--schema-only")?, dump("--data-only")?))
+                Ok((dump("--section=pre-data")?, dump("--data-only")?))
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Webhooks outlast an upgrade of the tables, and a crash of the database.
 
 use tollgate_index_rig::{Disk, Postgres};
-use tollgate_index_store::{Database, Event, Hook, Layout};
+use tollgate_index_store::{Database, Event, Hook, Layout, Rewind};
 use tollgate_payment::{LedgerId, PublicKey};
 
 const ALONE: Layout = Layout { number: 0, databases: 1 };
@@ -53,4 +53,35 @@ async fn a_confirmed_webhook_outlasts_a_kill_of_a_server_that_commits_lazily() {
     server.kill();
     server.start().await.unwrap();
     assert_eq!(Database::new(&server.url(), ALONE).unwrap().hooks(owner).await.unwrap().1.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hook_that_is_put_back_after_a_restore_is_told_of_it() {
+    for is_postgres in [false, true] {
+        let disk = Disk::empty(is_postgres).await.unwrap();
+        let (database, _) = with_a_hook(&disk.location()).await;
+        let (_, rows) = disk.dump_hooks().unwrap();
+        disk.run("DELETE FROM hooks; DELETE FROM queues").unwrap();
+        database.rewind(Rewind::Epoch { epoch: 1, cut_us: 7 }).await.unwrap();
+        disk.run(&rows.repeat(2)).unwrap();
+        database.check_hooks(None, u64::MAX).await.unwrap();
+        let rounds = database.lease(false, (8, 8), 1, 2).await.unwrap();
+        let events = Vec::from_iter(rounds.iter().flat_map(|it| &it.deliveries).map(|it| &it.event));
+        assert_eq!(events, [&Event::Restored { cut_us: 7 }]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closing_goes_on_until_a_busy_log_is_empty() {
+    let disk = Disk::empty(false).await.unwrap();
+    let (database, _) = with_a_hook(&disk.location()).await;
+    let reader = rusqlite::Connection::open(disk.location()).unwrap();
+    reader.execute_batch("BEGIN; SELECT * FROM hooks").unwrap();
+    // For longer than SQLite waits by itself.
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(12));
+        drop(reader);
+    });
+    database.close().await.unwrap();
+    assert_eq!(std::fs::metadata(format!("{}-wal", disk.location())).unwrap().len(), 0);
 }

@@ -48,6 +48,8 @@ pub struct Misfit(pub String);
 pub struct Creation<'a> {
     transaction: Transaction<'a>,
     database: &'a Database,
+    /// The cut with which the export's epoch began, if it has one.
+    pub cut_us: Option<u64>,
 }
 
 impl Layout {
@@ -96,7 +98,7 @@ impl Database {
         }
         transaction.script(include_str!("schema.sql")).await?;
         transaction.script(include_str!("queues.sql")).await?;
-        Ok(Some(Creation { transaction, database: self }))
+        Ok(Some(Creation { transaction, database: self, cut_us: None }))
     }
 
     /// Adds the tables that a database of version 1.0.0 lacks. Each of its hooks has had its deliveries queued.
@@ -168,8 +170,17 @@ impl Creation<'_> {
     /// The coins that were added must be those of the ledger at `start_us`, in this epoch.
     pub async fn finish(mut self, ledger: LedgerId, readers: u32, epoch: u32, start_us: u64) -> Result<()> {
         let (Layout { number, databases }, partitions) = (self.database.layout, self.database.partitions());
-        let state =
-            row![FORMAT, &ledger.0[..], number, databases, partitions, readers, epoch, start_us, start_us];
+        let state = row![
+            FORMAT,
+            &ledger.0[..],
+            number,
+            databases,
+            partitions,
+            readers,
+            epoch,
+            self.cut_us.unwrap_or(start_us),
+            start_us
+        ];
         self.transaction.insert("state", &[state]).await?;
         let partitions = Vec::from_iter((0..partitions).map(|number| row![number, start_us]));
         self.transaction.insert("partitions", &partitions).await?;

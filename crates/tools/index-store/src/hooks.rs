@@ -41,8 +41,7 @@ impl Database {
                 .await?;
         } else if ids.len() < most {
             let since = settled(&mut transaction, partition).await?;
-            let sql =
-                "INSERT INTO hooks (id, owner, hook, since, free, failing) VALUES ($1, $2, $3, $4, 0, 0)";
+            let sql = "INSERT INTO hooks (id, owner, hook, since, due, free, failing) VALUES ($1, $2, $3, $4, 0, 0, 0)";
             transaction.run(sql, row![id, owner, Value::encode(hook), since]).await?;
             transaction
                 .run("INSERT INTO queues VALUES ($1, $2, 0, 0) ON CONFLICT DO NOTHING", row![id, owner])

@@ -84,17 +84,28 @@ pub(crate) async fn rewind(
     // A round that is under way must not strike off a delivery that has been queued again.
     transaction.script("UPDATE hooks SET free = 0, due = 0 WHERE due IS NOT NULL").await?;
     let Some(cut_us) = cut_us else { return Ok(()) };
-    let (event, mut after) = (Value::encode(&Event::Restored { cut_us }), Value::from(Vec::new()));
+    let mut after = Value::from(Vec::new());
     loop {
         let ids = transaction
             .run("SELECT id FROM hooks WHERE id > $1 ORDER BY id LIMIT 20000", row![after])
             .await?;
         let Some(last) = ids.last() else { return transaction.script("UPDATE hooks SET due = 0").await };
-        // Its key comes after those of all payments, so that it is not given up with the old ones.
-        let key = |id: &Value| Position::end_of(!cut_us).key(id.bytes());
-        let rows = Vec::from_iter(ids.iter().map(|id| row![key(&id[0]), id[0].clone(), event.clone()]));
-        let sql = "INSERT INTO deliveries SELECT c1, c2, 0, 0, 0, c3 FROM {given} WHERE true ON CONFLICT DO NOTHING";
-        transaction.run_on(sql, &rows).await?;
+        tell_of_restore(transaction, &ids, cut_us).await?;
         after = last[0].clone();
     }
+}
+
+/// Each row begins with a hook's ID.
+pub(crate) async fn tell_of_restore(
+    transaction: &mut Transaction<'_>,
+    hooks: &[Row],
+    cut_us: u64,
+) -> Result<()> {
+    let event = Value::encode(&Event::Restored { cut_us });
+    // Its key comes after those of all payments, so that it is not given up with the old ones.
+    let key = |id: &Value| Position::end_of(!cut_us).key(id.bytes());
+    let rows = Vec::from_iter(hooks.iter().map(|it| row![key(&it[0]), it[0].clone(), event.clone()]));
+    let sql =
+        "INSERT INTO deliveries SELECT c1, c2, 0, 0, 0, c3 FROM {given} WHERE true ON CONFLICT DO NOTHING";
+    transaction.run_on(sql, &rows).await.map(drop)
 }

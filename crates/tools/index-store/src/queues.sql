@@ -14,3 +14,8 @@ CREATE TABLE refills (
 
 -- How many requests to change an owner's hooks have been served.
 CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL);
+
+-- A backup may have a hook that is here already, and a duplicate key would make PostgreSQL drop all its other rows. So the
+-- hook that is here stays, and is refilled if the backup's is older. A row that was never due is from a request to version
+-- 1.0.0, and not from a backup.
+{merge hooks}

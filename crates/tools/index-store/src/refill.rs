@@ -60,6 +60,16 @@ impl Database {
         let refills = Vec::from_iter(hooks.iter().map(|it| [it.clone(), row![u32::MAX, stored_us]].concat()));
         transaction.run_on("DELETE FROM refills WHERE id IN (SELECT c1 FROM {given})", &hooks).await?;
         transaction.insert("refills", &refills).await?;
+        if state.epoch > 0 {
+            // Only the last cut is stored, and a hook may have missed an earlier one.
+            queues::tell_of_restore(
+                &mut transaction,
+                &hooks,
+                if state.epoch == 1 { state.cut_us } else { 0 },
+            )
+            .await?;
+        }
+        transaction.run_on("UPDATE hooks SET due = free FROM {given} WHERE id = c1", &hooks).await?;
         tracing::info!(
             "{} webhooks were put back, and are sent every payment since they were set",
             hooks.len()

@@ -36,7 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A question to the cluster gets this long, which is enough to try another node.
 const ASK_WITHIN: Duration = Duration::from_secs(8);
 /// A stop waits no longer for the databases, since a kill is safe too.
-const CLOSE_WITHIN: Duration = Duration::from_secs(20);
+const CLOSE_WITHIN: Duration = Duration::from_secs(60);
 
 /// What the tasks of one process share.
 struct Index {
@@ -105,7 +105,7 @@ pub async fn run(
     }
     tasks.abort_all();
     let closed = timeout(CLOSE_WITHIN, join_all(index.databases.iter().map(Database::close))).await;
-    closed.context("a database does not close")?.into_iter().collect()
+    closed.context("an SQLite file is still in use, and is not whole without its log")?.into_iter().collect()
 }
 
 async fn ledger_of(client: &Client) -> Result<LedgerId> {

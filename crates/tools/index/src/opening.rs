@@ -125,14 +125,16 @@ pub(crate) fn check_ledger(index: &Index, state: &State) -> Result<()> {
 async fn load(index: &Index, empty: &[usize], Export { source, scratch }: Export) -> Result<()> {
     ensure!(source.signing_ledger(u64::MAX) == index.ledger, "the archive is another ledger's");
     let mut creations = Vec::from_iter(index.databases.iter().map(|_| None::<Creation>));
-    let mut time_us = source.lowest_watermark().await?;
-    if let Some(EpochCut::Time(cut_us)) = source.epoch().predecessor.as_ref().map(|it| &it.cut) {
-        time_us = time_us.max(*cut_us);
-    }
+    let cut_us = match source.epoch().predecessor.as_ref().map(|it| &it.cut) {
+        Some(EpochCut::Time(cut_us)) => Some(*cut_us),
+        _ => None,
+    };
+    let time_us = source.lowest_watermark().await?.max(cut_us.unwrap_or(0));
     let mut coins = Unspent::at(&source, time_us, &scratch, Limits::default()).await?.range(FineRange::ALL);
     for &number in empty {
         creations[number] = index.databases[number].create().await?;
     }
+    creations.iter_mut().flatten().for_each(|it| it.cut_us = cut_us);
     loop {
         let (mut shares, mut count) = (vec![Vec::new(); creations.len()], 0);
         while count < COINS_AT_ONCE

@@ -90,3 +90,14 @@ class BadWebhook(TollgateError):
 
 class InsufficientFunds(TollgateError):
     """The coins do not cover the amount, or it would take more of them than a payment can hold."""
+
+
+class MaybePaidEarlier(RequestError):
+    """No payment after `start_us` settles the invoice, and the index, which began from an export, has no earlier ones."""
+
+    def __init__(self, start_us: int) -> None:
+        super().__init__(start_us)
+        self.start_us = start_us
+
+    def __str__(self) -> str:
+        return f"the invoice may have been paid before the index began, at timestamp {self.start_us}"

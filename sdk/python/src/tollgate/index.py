@@ -15,7 +15,7 @@ from ._transport import Json, Send, Transport
 from .addresses import parse_address
 from .coins import choose_coins
 from .entries import Entry, read_coins
-from .errors import InsufficientFunds, RequestError, Unavailable
+from .errors import InsufficientFunds, MaybePaidEarlier, RequestError, Unavailable
 from .payment import MAX_INPUTS, Coin, Output, Payment
 from .request import PaymentRequest
 from .webhooks import Webhook
@@ -99,18 +99,16 @@ class Index:
         for page in self._pages(address, "payments", query):
             yield from (Entry.from_json(address, fields) for fields in page["payments"])
 
-    def wait_for_invoice(
-        self, request: PaymentRequest, timeout_s: float = 300, *, since: str | int | None = None
-    ) -> Entry | None:
+    def wait_for_invoice(self, request: PaymentRequest, timeout_s: float = 300) -> Entry | None:
         """The first payment that settles the request, or None if none was acked in time.
 
-        It gives the same payment every time, so record that you have delivered. An index that began from an export can
-        say None only `since` a later time, such as that of the order. Without one, this raises `RequestError`.
+        It gives the same payment every time, so record that you have delivered. An index that began from an export
+        lacks the earlier payments, so there this raises `MaybePaidEarlier` instead of giving None.
         """
         if request.ledger != self.ledger_id:
             raise ValueError(f"the request is for another ledger, {request.ledger}")
         deadline = time.monotonic() + timeout_s
-        query: Json = {"reference": request.reference, "order": "oldest", "from": since}
+        query: Json = {"reference": request.reference, "order": "oldest"}
         poll: Json = {"wait_for_match": "true"}
         while True:
             poll["timeout_s"] = math.ceil(min(self._poll_s, deadline - time.monotonic()))
@@ -122,8 +120,8 @@ class Index:
                     if (entry := Entry.from_json(request.address, fields)).settles(request):
                         return entry
             if is_last:
-                if since is None and int(page["start_us"]):
-                    raise RequestError("the invoice may have been paid before the index began")
+                if start_us := int(page["start_us"]):
+                    raise MaybePaidEarlier(start_us)
                 return None
             # A payment that falls short would match again at once.
             if page["payments"]:

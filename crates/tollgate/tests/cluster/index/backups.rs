@@ -57,6 +57,8 @@ async fn hooks_are_put_back(is_postgres: bool) {
     eventually("an export", export).await;
     let index = start(&disk, &["--from-export"]);
     assert_eq!(balance(&index, alice).await, 150);
+    // The shop is quicker than the operator.
+    index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
     disk.run(&rows).unwrap();
     all_come("webhooks from before the export", paid).await;
     assert_eq!(balance(&index, alice).await, 150);

@@ -18,6 +18,7 @@ const LOCKS: i32 = i32::from_be_bytes(*b"toll");
 const WORDS: &[(&str, &str)] = &[
     ("{bytes}", "bytea"),
     ("{rest of the schema}", include_str!("postgres.sql")),
+    ("{merge hooks}", include_str!("postgres_merge.sql")),
     ("{clustered}", ""),
     ("{and a number}", ""),
     ("{for update}", "FOR UPDATE"),

@@ -17,6 +17,7 @@ const WORDS: &[(&str, &str)] = &[
     ("$", "?"),
     ("{bytes}", "BLOB"),
     ("{rest of the schema}", include_str!("sqlite.sql")),
+    ("{merge hooks}", include_str!("sqlite_merge.sql")),
     ("{clustered}", "WITHOUT ROWID"),
     ("{and a number}", ", number INTEGER PRIMARY KEY"),
     ("{for update}", ""),
@@ -85,10 +86,17 @@ impl Pool {
     }
 
     pub async fn close(&self) -> Result<()> {
-        let _turn = self.writer.turns.acquire().await?;
+        let last = self.begin(Access::Write).await?;
         self.writer.turns.close();
-        let Some(connection) = self.writer.idle.lock().pop() else { return Ok(()) };
-        Ok(block_in_place(|| connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)"))?)
+        drop(last);
+        let connection = self.connect(false)?;
+        // It is busy, at once, while another connection makes a checkpoint.
+        while block_in_place(|| {
+            connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))
+        })? {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
     }
 
     fn connect(&self, writes: bool) -> Result<Connection> {
