@@ -113,10 +113,14 @@ def test_two_slow_clocks_refuse():
         play("slow_clocks_refuse")
 
 
-@pytest.mark.parametrize("scene", ["narrow_node_keeps_leading", "lossy_node_keeps_leading"])
-def test_node_with_a_bad_link_keeps_leading(scene):
+def test_node_with_a_bad_link_keeps_leading():
     with known_bug("node-with-a-bad-link-keeps-leading", SHOWN):
-        play(scene)
+        play("narrow_node_keeps_leading")
+
+
+def test_follower_reads_back_first():
+    with known_bug("follower-reads-back-first", SHOWN):
+        play("follower_reads_back_first")
 
 
 @pytest.mark.parametrize("scene", ["read_back_needs_the_leader", "old_statuses_at_slow_stores"])
