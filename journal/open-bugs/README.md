@@ -11,6 +11,7 @@
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
+- [New payments wait behind a follower's read-back](follower-reads-back-first.md)
 - [The index's listener lacks the guards of a node's](index-listener-lacks-guards.md)
 - [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
 - [Malformed payments are not charged to a rate limit](malformed-payments-are-free.md)
