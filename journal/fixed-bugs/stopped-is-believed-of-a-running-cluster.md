@@ -1,7 +1,7 @@
 # `--old-cluster-is-stopped` was believed while the whole cluster answered
 
 - **Outcome:** Fixed.
-- **Test:** `the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothing`.
+- **Test:** `the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothing` and `a_cluster_that_has_started_again_since_its_plan_gets_no_successor`.
 - **Cost:** Such a plan takes 16 s longer.
 
 ## How it showed
@@ -14,4 +14,4 @@ The flag skipped every check, although the command had just talked to all three 
 
 ## The fix
 
-The command watches the nodes' probes in the stores and the witnesses' marks, and refuses if either changes. Otherwise it retires every witness that answers. A cluster that is cut off from all of those still looks dead, so there the word is all that there is. [Notes in the stores](../decisions/notes-in-the-stores.md) has the design, and what lost.
+The command watches the nodes' probes in the stores and the witnesses' marks, and refuses if either changes. Otherwise it retires every witness that answers. `found` looks at the probes again, since machines may have started meanwhile. A cluster that is cut off from all of those still looks dead, so there the word is all that there is. [Notes in the stores](../decisions/notes-in-the-stores.md) has the design, and what lost.

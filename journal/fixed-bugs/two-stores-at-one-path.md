@@ -14,4 +14,4 @@ The witnesses admit a plan only if it shares a store with each earlier one, and 
 
 ## The fix
 
-A store has an ID, which is what the witnesses now compare. The manifest's stamp alone would not do, since two buckets made in one second share it. A plan that 9b92fcfe made is still compared by path. [Notes in the stores](../decisions/notes-in-the-stores.md) has the design, and what lost.
+A store has an ID, which is what the witnesses now compare. `found` checks it too, or one plan could be founded at both sites. The manifest's stamp alone would not do, since two buckets made in one second share it. A plan that 9b92fcfe made is still compared by path. [Notes in the stores](../decisions/notes-in-the-stores.md) has the design, and what lost.

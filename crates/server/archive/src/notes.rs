@@ -99,12 +99,6 @@ impl<'a> Notebook<'a> {
         Ok(())
     }
 
-    /// It changes at least every 10 s while any node uses the store.
-    pub async fn last_probe(&self) -> Result<Option<SystemTime>> {
-        let probes = self.archive.store.pages("probes").try_concat().await?;
-        Ok(probes.iter().map(|it| it.modified).max())
-    }
-
     async fn read_notes(&self) -> Result<Notes> {
         let (store, folder) = (&self.archive.store, self.folder("notes"));
         let read = async |stem: String| {
@@ -114,11 +108,7 @@ impl<'a> Notebook<'a> {
         };
         let all = try_join_all(self.stems(&folder, ".json").await?.into_iter().map(read)).await?;
         // It is read last, since it is stored before any note that names it.
-        let name = id_file(&self.stamp);
-        let id = match store.get(&name).await? {
-            Some(bytes) => decode_json(&name, Some(self.archive.ledger()), &bytes)?,
-            None => self.proposed_id.clone(),
-        };
+        let id = self.archive.id_under(&self.stamp).await?.unwrap_or_else(|| self.proposed_id.clone());
         self.check_unchanged().await?;
         Ok(Notes { visited: [(id, self.location.clone())].into(), all, has_restore_begun: false })
     }
@@ -146,6 +136,24 @@ impl<'a> Notebook<'a> {
     /// An empty mount point would pass for a store without notes.
     async fn check_unchanged(&self) -> Result<()> {
         if self.archive.identity().await? == self.stamp { Ok(()) } else { Err(Error::Untrusted) }
+    }
+}
+
+impl Archive {
+    /// `None` until a node or a plan has stored one.
+    pub async fn store_id(&self) -> Result<Option<StoreId>> {
+        self.id_under(&self.identity().await?).await
+    }
+
+    async fn id_under(&self, stamp: &str) -> Result<Option<StoreId>> {
+        let name = id_file(stamp);
+        self.store.get(&name).await?.map(|bytes| decode_json(&name, Some(self.ledger()), &bytes)).transpose()
+    }
+
+    /// When a node last left a probe, by the store's clock. One that uses the store does so about every 10 s.
+    pub async fn last_probe(&self) -> Result<Option<SystemTime>> {
+        let (probes, of_commands) = (self.store.pages("probes").try_concat().await?, names::probe("test-"));
+        Ok(probes.iter().filter(|it| !it.name.starts_with(&of_commands)).map(|it| it.modified).max())
     }
 }
 

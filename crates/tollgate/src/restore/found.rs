@@ -52,7 +52,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
     let read = || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
-    let PlanFile { mut stores, followers, plan } =
+    let PlanFile { mut stores, store_ids, followers, last_probes, plan } =
         read().with_context(|| format!("cannot read the plan {}", path.display()))?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
@@ -79,10 +79,19 @@ pub async fn run(args: Args) -> Result<()> {
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;
     let mut old = OldEpoch::open(old, Some(plan.epoch)).await?;
+    // Rival restores see each other's claims only in the very stores that their plans named.
+    ensure!(
+        store_ids.is_empty() || store_ids == old.store_ids().await?,
+        "these are not the stores that the plan was made from. Mount those, or plan again"
+    );
     add_followers(&mut old, &followers).await?;
     plan.shape(&old, genesis);
-    let founding = Founding::prepare((&old, &plan), genesis, issuer.as_ref(), &args.files.scratch).await?;
+    let mut founding =
+        Founding::prepare((&old, &plan), genesis, issuer.as_ref(), &args.files.scratch).await?;
     cluster.check_stores().await?;
+    if let Some(then) = last_probes {
+        founding.has_old_node_run = old.last_probes().await?.iter().zip(&then).any(|(now, then)| now > then);
+    }
     founding.write(&open_all(&cluster.stores)?, &claim(out)?).await?;
 
     let (draft, explanation) = (out.join(DRAFT), cluster.explain(out)?);

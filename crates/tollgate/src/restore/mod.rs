@@ -49,7 +49,13 @@ struct Files {
 struct PlanFile {
     /// The settings that name the stores from which it was made.
     stores: toml::Table,
+    /// Empty for a drill, and in a plan of the release 9b92fcfe.
+    #[serde(default)]
+    store_ids: Vec<String>,
     followers: Vec<FollowerStore>,
+    /// When a node had last used each store, if the old cluster is only stated to be stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_probes: Option<Vec<Option<std::time::SystemTime>>>,
     plan: Plan,
 }
 

@@ -91,6 +91,7 @@ pub async fn run(args: Args) -> Result<()> {
         Plan::make(&old, (old_cluster, testimony), choice, &args.files.scratch).await
     };
 
+    let last_probes = if args.old_cluster_is_stopped { Some(old.last_probes().await?) } else { None };
     let plan = if args.drill {
         make(OldCluster::LeftRunning, &Testimony::default()).await?
     } else {
@@ -122,7 +123,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         plan
     };
-    let file = PlanFile { stores: args.stores.settings()?, followers, plan };
+    let store_ids = if args.drill { Vec::new() } else { old.store_ids().await? };
+    let file = PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, plan };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };

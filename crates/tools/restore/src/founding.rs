@@ -70,6 +70,8 @@ pub struct Founding<'a> {
     old_ends: Vec<StreamEnd>,
     /// The sources have gained payments since the plan was made.
     is_plan_stale: bool,
+    /// Set it if a cluster that the plan only states to be stopped has shown life since.
+    pub has_old_node_run: bool,
 }
 
 impl<'a> Founding<'a> {
@@ -129,7 +131,7 @@ impl<'a> Founding<'a> {
             Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
         let epoch =
             Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
-        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale })
+        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale, has_old_node_run: false })
     }
 
     /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
@@ -144,9 +146,13 @@ impl<'a> Founding<'a> {
         let all = Vec::from_iter(BTreeMap::from_iter(old.chain(new)).into_values());
         let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
         let own = &format!("{}-{claim}", self.plan.hash());
-        if self.is_plan_stale && !self.has_begun(&all).await? {
+        if (self.is_plan_stale || self.has_old_node_run) && !self.has_begun(&all).await? {
             // An earlier run's claim would bar the next plan.
             try_join_all(claims.iter().map(|it| it.withdraw(own))).await?;
+            ensure!(
+                self.is_plan_stale,
+                "an old node has run since the plan was made. Stop it for good, and plan again"
+            );
             bail!(
                 "the archive has gained payments since the plan was made, and they would be lost. Make sure that no \
                  old node runs, and plan again"

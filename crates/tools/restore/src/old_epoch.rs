@@ -78,6 +78,17 @@ impl OldEpoch {
         Ok(marks.into_iter().flatten().next())
     }
 
+    /// See [`Archive::last_probe`].
+    pub async fn last_probes(&self) -> Result<Vec<Option<std::time::SystemTime>>> {
+        Ok(try_join_all(self.archives.iter().map(Archive::last_probe)).await?)
+    }
+
+    /// Of the stores that have one.
+    pub async fn store_ids(&self) -> Result<Vec<String>> {
+        let ids = try_join_all(self.archives.iter().map(Archive::store_id)).await?;
+        Ok(ids.into_iter().flatten().map(|id| id.0).collect())
+    }
+
     pub fn ledger(&self) -> LedgerId {
         self.source.ledger()
     }

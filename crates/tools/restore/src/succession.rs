@@ -60,7 +60,7 @@ impl<'a> Succession<'a> {
         this.read_notes().await?;
         this.check()?;
         if this.stated.old_cluster_is_stopped {
-            this.watch_for_life().await?;
+            this.watch_for_life(old).await?;
         }
         Ok(this)
     }
@@ -158,7 +158,7 @@ impl<'a> Succession<'a> {
     }
 
     /// A node that runs leaves probes in the stores, and a group that commits leaves marks.
-    async fn watch_for_life(&mut self) -> Result<()> {
+    async fn watch_for_life(&mut self, old: &OldEpoch) -> Result<()> {
         let refusal = |sign: &str| {
             format!(
                 "an old node is running: {sign}. Nothing has changed. Stop every old node for good, or give --retire in place \
@@ -166,11 +166,13 @@ impl<'a> Succession<'a> {
             )
         };
         eprintln!("Watching for {WATCH_FOR_S} s that no old node runs.");
-        let probes = async || try_join_all(self.books.iter().map(Notebook::last_probe)).await;
-        let before = probes().await?;
+        let before = old.last_probes().await?;
         for _ in 0..WATCH_FOR_S {
             sleep(Duration::from_secs(1)).await;
-            ensure!(probes().await? == before, refusal("it has just written to the archive's probes/"));
+            ensure!(
+                old.last_probes().await? == before,
+                refusal("it has just written to the archive's probes/")
+            );
         }
         let before = std::mem::take(&mut self.testimony);
         self.hear(false).await;

@@ -173,3 +173,21 @@ fn a_complete_survivor_goes_on_beside_witnesses_that_were_abandoned() {
     cluster.until(|cluster| has_voters(cluster, 'b', SHARD, "b"));
     assert!(cluster.holds('b', SHARD, "x"));
 }
+
+#[test]
+fn replicas_that_another_history_has_removed_keep_their_entries() {
+    let mut cluster = commit_without_two_witnesses();
+    // As if every store had lost the note.
+    cluster.abandonments.clear();
+    cluster.unchecked = Some('c');
+    cluster.restart('c');
+    cluster.only("c12", "12");
+    cluster.rebuild("ab");
+    cluster.until(|cluster| has_voters(cluster, 'c', SHARD, "c"));
+    cluster.heal();
+    cluster.run(10.0);
+    let is_kept = "ab".chars().any(|name| cluster.status(name, SHARD).is_some());
+    tollgate_known_bug::known_bug("another-history-deletes-a-replica", "both copies", || {
+        assert!(is_kept, "both copies of x are deleted")
+    });
+}

@@ -1,5 +1,7 @@
 //! Restores, abandonments and rebuilds that must not overlook each other. Each refusal is followed by the manual's way out.
 
+mod any_order;
+
 use std::fs;
 
 use tollgate_payment::Input;
@@ -160,14 +162,41 @@ async fn the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothi
 }
 
 #[tokio::test]
+async fn a_cluster_that_has_started_again_since_its_plan_gets_no_successor() {
+    let (mut old, coins) = settled(1).await;
+    old.local.cut_power();
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    old.local.start().await.unwrap();
+    wait_until_archived(&old.local.archive_dirs()).await;
+    assert_says(plan.refusal(&[]), "an old node has run since");
+    restore_and_spend(&old, &Plan::make(old.local.dir(), "--retire"), &[], &coins).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_falsely_stated_to_be_destroyed_does_not_serve_beside_its_successor() {
+    let (mut old, coins) = settled(1).await;
+    old.local.cut_power();
+    copy_folder(&old.local.archive_dir(), &old.local.dir().join("backup"));
+    let plan =
+        Plan::make(old.local.dir(), "--old-cluster-is-stopped --archive backup --nothing-else-survives");
+    restore_and_spend(&old, &plan, &ONE_STORE, &coins).await;
+    old.local.start().await.unwrap();
+    let answer = old.via(0).submit(&old.spend(&coins)).await;
+    tollgate_known_bug::known_bug("a-false-last-resort", "spent twice", || {
+        assert!(answer.is_err(), "the coins are spent twice")
+    });
+}
+
+#[tokio::test]
 async fn two_stores_at_one_path_are_not_taken_for_one() {
     let (mut old, coins) = settled(1).await;
     old.local.kill_all();
     let (folder, [store, mirror]) = (old.local.dir(), old.local.archive_dirs());
     std::os::unix::fs::symlink(store, folder.join("site")).unwrap();
-    Plan::make(folder, "--retire --archive site");
+    let first = Plan::make(folder, "--retire --archive site");
     fs::remove_file(folder.join("site")).unwrap();
     std::os::unix::fs::symlink(mirror, folder.join("site")).unwrap();
+    assert_says(first.refusal(&ONE_STORE), "not the stores that the plan was made from");
     assert_says(try_plan(folder, "--retire --archive site").unwrap_err(), "another restore has been planned");
     restore_and_spend(&old, &Plan::make(folder, "--retire"), &[], &coins).await;
 }

@@ -1,0 +1,158 @@
+//! The last resorts in a seeded order, while stores and witnesses are out of reach. Any command may be refused.
+//!
+//! After each step, every cluster is sent its own spend of one fresh coin. Once a plan has passed, only the one cluster that is
+//! founded from it may accept. The operator is wrong about lost stores and witnesses, and makes no other statement.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::prelude::*;
+
+use super::*;
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    /// The first two witnesses hang from then on, and the nodes may lack one store meanwhile.
+    Abandon {
+        without: Option<usize>,
+    },
+    /// From one store, by an operator who reaches only the first two witnesses.
+    Plan(usize),
+    Found,
+    /// The store is taken for lost, and an operator who still has it plans from it.
+    Replace(usize),
+}
+
+struct Scene {
+    old: TestCluster,
+    restored: Vec<TestCluster>,
+    /// Where a planner finds each of the first stores.
+    stores: [PathBuf; 2],
+    plans: Vec<Plan>,
+    is_planned: bool,
+    is_abandoned: bool,
+}
+
+impl Scene {
+    fn let_two_witnesses_hang(&mut self, hangs: bool) {
+        for number in 0..2 {
+            let witness = self.old.local.witness_mut(number);
+            if hangs { witness.pause() } else { witness.resume() }
+        }
+    }
+
+    async fn take(&mut self, step: Step) -> bool {
+        match step {
+            Step::Abandon { without } => {
+                let manifest = without.map(|it| self.old.local.archive_dirs()[it].join("archive.json"));
+                self.let_two_witnesses_hang(true);
+                manifest.iter().for_each(|it| fs::rename(it, it.with_extension("away")).unwrap());
+                let has_passed = run(&self.old, ABANDON).await.is_ok();
+                manifest.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
+                self.is_abandoned |= has_passed;
+                self.let_two_witnesses_hang(self.is_abandoned);
+                has_passed
+            }
+            Step::Plan(store) => {
+                let folder = self.old.local.dir().to_owned();
+                let addresses: toml::Table =
+                    fs::read_to_string(folder.join("admin/witnesses.toml")).unwrap().parse().unwrap();
+                let [first, second] = ["witness-1", "witness-2"].map(|it| addresses[it].as_str().unwrap());
+                let (name, store) = (format!("plan-{store}.json"), self.stores[store].display().to_string());
+                self.let_two_witnesses_hang(false);
+                let flags =
+                    format!("--retire --plan {name} --archive {store} --witness {first} --witness {second}");
+                let printed = try_plan(&folder, &flags).unwrap_or_default();
+                self.let_two_witnesses_hang(self.is_abandoned);
+                let hash = printed.split_whitespace().skip_while(|word| *word != "--approve").nth(1);
+                self.plans.extend(hash.map(|hash| Plan {
+                    file: folder.join(name),
+                    hash: hash.into(),
+                    json: Value::Null,
+                }));
+                self.is_planned |= hash.is_some();
+                hash.is_some()
+            }
+            Step::Found => {
+                let founded = self.plans.pop().and_then(|plan| plan.found(spec(1), &ONE_STORE).ok());
+                let Some(local) = founded else { return false };
+                self.restored.push(start(local, &self.old.issuer, &self.old.alice).await);
+                true
+            }
+            Step::Replace(lost) => {
+                // A copy is taken only of a store that nobody writes to.
+                if !self.restored.is_empty() {
+                    return false;
+                }
+                let stores = self.old.local.archive_dirs();
+                self.old.local.processes().for_each(|it| it.pause());
+                self.old.local.kill_all();
+                let copy = stores[lost].with_extension("copy");
+                copy_folder(&stores[1 - lost], &copy);
+                self.stores[lost] = stores[lost].with_extension("lost");
+                fs::rename(&stores[lost], &self.stores[lost]).unwrap();
+                fs::rename(copy, &stores[lost]).unwrap();
+                let has_passed = run(&self.old, "move-archive").await.is_ok();
+                self.old.local.witness_mut(2).resume();
+                self.let_two_witnesses_hang(self.is_abandoned);
+                self.old.local.node_mut(0).start().unwrap();
+                eventually("the node", async || self.old.admin(0).witnesses().await.ok()).await;
+                has_passed
+            }
+        }
+    }
+}
+
+async fn run_seed(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut steps = [
+        Step::Abandon { without: None },
+        Step::Abandon { without: Some(random.random_range(0..2)) },
+        Step::Plan(0),
+        Step::Plan(1),
+        Step::Replace(random.random_range(0..2)),
+        Step::Found,
+    ];
+    steps.shuffle(&mut random);
+    let old = TestCluster::start_as(spec(1)).await;
+    let (coins, stores) = (old.coins(8).await, old.local.archive_dirs());
+    wait_until_archived(&stores).await;
+    let mut scene = Scene {
+        old,
+        restored: Vec::new(),
+        stores,
+        plans: Vec::new(),
+        is_planned: false,
+        is_abandoned: false,
+    };
+    for (step, coin) in steps.into_iter().chain([Step::Found; 2]).zip(coins) {
+        let has_passed = scene.take(step).await;
+        let spend = async |cluster: &TestCluster| {
+            let mut draft = cluster.draft(&[coin]);
+            draft.nonce = rand::random();
+            cluster.via(0).with_deadline(Duration::from_secs(3)).submit(&cluster.sign(&draft)).await.is_ok()
+        };
+        let accepted = join_all([&scene.old].into_iter().chain(&scene.restored).map(spend)).await;
+        println!("seed {seed}: {step:?} passes: {has_passed}, accepted: {accepted:?}");
+        assert!(scene.restored.len() <= 1, "two restored clusters can each spend a coin");
+        assert!(
+            !(scene.is_planned && accepted[0]),
+            "the old cluster has spent a coin that its successor has too"
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_history_serves_with_seed_1() {
+    run_seed(1).await;
+}
+
+#[tokio::test]
+async fn one_history_serves_with_seed_2() {
+    run_seed(2).await;
+}
+
+#[tokio::test]
+async fn one_history_serves_with_seed_3() {
+    run_seed(3).await;
+}
