@@ -1,8 +1,11 @@
 # Open bugs
 
+- [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
+- [With one replica, a muster asks nobody](a-muster-of-nobody.md)
 - [Some alarms and probes mislead](alarms-and-probes-mislead.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
+- [A replica that another history has removed deletes its entries](another-history-deletes-a-replica.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
