@@ -8,6 +8,7 @@ mod going_back;
 mod issuers;
 mod losses;
 mod mishaps;
+mod mistaken_start;
 mod old_archives;
 mod one_history;
 mod stores;

@@ -1,0 +1,39 @@
+//! A cluster is started from a backup by mistake, and its newest disks are put back too late.
+
+use tollgate_admin::AlarmKind;
+use tollgate_client::PaymentState;
+
+use super::*;
+use crate::old_disks::ALL;
+
+#[tokio::test]
+async fn a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_to_its_loss() {
+    let mut old = TestCluster::start_as(spec(3)).await;
+    let shards = old.shards().await;
+    old.back_up().await;
+    let archived = old.coin_on(&shards[0], &old.alice).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.swap_streams_with_files();
+    let unarchived = old.coin_on(&shards[1], &old.alice).await;
+    old.local.cut_power();
+    old.swap_streams_with_files();
+
+    old.put_back_old_marks();
+    // Each start logs a roster, so that the backup's marks surely outrank the true ones.
+    for swapped in [&ALL[..], &[], &[], &[]] {
+        old.swap_disks(swapped, swapped);
+        old.wait_for_alarm(AlarmKind::ArchiveMismatch, "of the stream of shard").await;
+        old.via(0).status(unarchived.coin.payment).await.expect("the other shard goes on");
+        old.wait_until_marks_are_copied().await;
+        old.local.cut_power();
+    }
+
+    old.swap_disks(&ALL, &ALL);
+    old.wait_until_a_loss_is_noticed().await;
+    old.local.cut_power();
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    new.assert_spendable(&[archived]).await;
+    let status = new.via(0).status(unarchived.coin.payment).await.unwrap();
+    assert_eq!(status, PaymentState::MaybeLost { for_good: false });
+}
