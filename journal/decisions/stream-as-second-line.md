@@ -27,7 +27,7 @@ A founding roster is exempt, so that a new cluster needs no store.
 1. It logs no time, so its watermark stays. It refuses Aborts too.
 2. In each store, its own stream must end within its spool.
 3. In each store, it reads every stream backwards as far as its watermark. It must have the record of each such payment in its range, and each input in its range must be spent, or claimed for that payment.
-4. A store counts if it has the identity that the node knows, or is an original. A file that is damaged there counts as absent.
+4. A store counts if it has the identity that the node knows, or is an original. A file that is damaged there must be read from another original.
 5. A [waiver](../fixed-bugs/silent-store-taken-for-empty.md) of the witnesses' present starts excuses the stores that do not hold it.
 
 ## What is left

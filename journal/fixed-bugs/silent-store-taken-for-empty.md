@@ -32,3 +32,8 @@ Both guards wait for every store, through one function, `hear_stores`. A witness
 | `a_cluster_that_has_rebooted_goes_on_although_a_store_is_lost` | The third test above. It has the same fault, demands a refusal and the alarm, and then twelve accepted spends within the old limit. |
 | `a_store_that_hangs_holds_up_no_start_no_mark_and_no_other_copy` | `a_store_that_hangs_leaves_a_start_unchecked_and_holds_up_no_mark_and_no_other_copy`, in which only a waiver makes the start checked. |
 | `old_disks_are_noticed_although_a_witness_is_as_old_and_the_only_store_with_the_mark_is_down` | The same faults and both refusals. It awaits the alarm about the store while that is down, and the one about the old disks once it is back. |
+
+## A flaw in the first fix
+
+An independent tester of the fixes (a model) let one store fail every read of one witness's copy. The cluster rightly waited, but `give-up-store` refused, since the store opened.
+The command now refuses only if it can read every copy and the end of every stream. `a_store_that_fails_for_one_copy_of_marks_can_be_given_up` shows it.

@@ -26,3 +26,8 @@ The audit also sorts the payments beyond the watermark, and looks for a coin wit
 ## What lost
 
 Waiting until every shard has passed its own check. If only the coin's shard has gone back, all pass. And one dead shard would stop all the others.
+
+## A flaw in the first fix
+
+It took a damaged segment for an absent one. A node also calls a file damaged if two reads of it fail while its folder can be listed, so an independent tester of the fixes (a model) spent the coin twice again by throttling both stores.
+A listed segment must now be read soundly from some store. So if the newest segment of any stream is damaged in every store, all shards wait for an operator after a power cut. The last steps of the first test above show it.

@@ -23,3 +23,7 @@ A wrong answer then also takes old disks on two witnesses and every holder, and 
 
 - **Seat only a witness that has a copy.** A dead witness could then not be replaced during an outage.
 - **Believe the disk if other witnesses have copies.** After the loss of the whole folder, a spare would write its copy and so excuse all the others.
+
+## A flaw in the first fix
+
+The witness still had to write that first copy before it counted, so full stores blocked the start, as an independent tester of the fixes (a model) showed. Reading every store is now enough: `a_witness_that_never_had_a_copy_is_checked_without_writing_one`.

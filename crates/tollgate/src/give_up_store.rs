@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use tokio::{task::spawn_blocking, time::timeout};
 use tollgate_admin::WitnessList;
-use tollgate_archive::{Archive, ArchiveLimits, Waiver};
+use tollgate_archive::{Archive, ArchiveLimits, Recent, Waiver, WitnessCopy};
 use tollgate_client::ConnectArgs;
 use tollgate_node::ArchiveLocation;
+use tollgate_witness_rules::Record;
 
 use crate::operate::connect;
 use crate::stores::StoreArgs;
@@ -44,8 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
     for location in locations {
         let opened = open(location.clone(), &cluster).await;
         if args.lost.contains(&location.to_string()) {
+            let is_readable = async { read_as_a_start_does(&location, &opened?, &cluster).await };
             ensure!(
-                opened.is_err(),
+                !matches!(timeout(ANSWER_WITHIN, is_readable).await, Ok(Ok(()))),
                 "{location} answers here, so let every node and witness read it instead"
             );
         } else {
@@ -75,7 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         store.store_waiver(&waiver).await?;
     }
     println!(
-        "The cluster goes on without {}. Nothing is archived until you replace it.",
+        "The cluster goes on without {}. Repair or replace it before the witnesses restart again.",
         args.lost.join(" and ")
     );
     Ok(())
@@ -87,4 +90,20 @@ async fn open(location: ArchiveLocation, cluster: &WitnessList) -> Result<Archiv
         Ok(Archive::open(store, cluster.ledger, cluster.epoch, ArchiveLimits::default()).await?)
     };
     timeout(ANSWER_WITHIN, opening).await.context("it does not answer")?
+}
+
+/// A store that opens may still fail for a copy of marks, or for the end of a stream.
+async fn read_as_a_start_does(
+    location: &ArchiveLocation,
+    archive: &Archive,
+    cluster: &WitnessList,
+) -> Result<()> {
+    let store = location.store()?;
+    for witness in &cluster.witnesses {
+        let copy = WitnessCopy::new(store.clone(), cluster.ledger, cluster.epoch, &witness.profile.name);
+        copy.read::<Vec<Record>>().await?;
+    }
+    let mut newest = Recent { archive, others: &[] }.payments_after(tollgate_process::wall_clock().0);
+    while newest.try_next().await?.is_some() {}
+    Ok(())
 }

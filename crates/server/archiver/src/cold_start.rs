@@ -7,7 +7,7 @@
 //! The comparison only reads, and asks no other node. So neither a full store nor a silent panel holds it up.
 
 use futures::TryStreamExt;
-use tollgate_archive::{Accepted, Archive, Error, Heard, compute, hear_stores};
+use tollgate_archive::{Accepted, Archive, Error, Heard, Mirror, Recent, compute, hear_stores};
 use tollgate_lane::{Upload, UploadOutcome};
 use tollgate_payment::{Payment, SignedPayment};
 use tollgate_topology::{GroupId, IdRange, Incarnation};
@@ -92,10 +92,13 @@ impl<'a> Check<'a> {
         let Upload { from, slice, .. } = self.upload;
         // The range at the spool's front includes the present one.
         let range = from.cursor(store.ledger(), store.epoch().number).range;
-        if store.stream_passes(range.first, slice.end.position).await? {
+        let opened = self.archiver.archive.stores.stores().iter().filter_map(Mirror::opened);
+        let others = Vec::from_iter(opened.filter(|other| !std::ptr::eq(*other, store)));
+        let recent = Recent { archive: store, others: &others };
+        if recent.stream_passes(range.first, slice.end.position).await? {
             return Ok(Some(Loss::OwnRecord));
         }
-        let mut later = store.payments_after(slice.watermark);
+        let mut later = recent.payments_after(slice.watermark);
         while let Some(payments) = later.try_next().await? {
             let payments = compute(move || touching(range, payments)).await;
             let forgotten = self.archiver.lanes.forgotten(self.group, payments).await.ok_or(Error::Busy)?;

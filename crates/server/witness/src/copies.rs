@@ -1,7 +1,7 @@
 //! A witness's copies of its marks in the archive, which show an old disk for what it is if all witnesses get one.
 //!
-//! 1. A start is [checked](Standing::Checked) once every store has answered and some store has its copy, or once an operator
-//!    has [waived](tollgate_archive::Waiver) the rest. It takes any higher marks from each copy.
+//! 1. A start is [checked](Standing::Checked) once every store has answered and some store has its copy, if it ever had one,
+//!    or once an operator has [waived](tollgate_archive::Waiver) the rest. It takes any higher marks from each copy.
 //! 2. A copy that no store has is written anew only if the disk cannot be hiding anything: no roster on it names an
 //!    earlier start of it, one names this start, or it has [never had a copy](crate::uncopied).
 //! 3. Every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
@@ -28,8 +28,8 @@ const COPY_EVERY: Duration = Duration::from_secs(1);
 /// How long a start waits for each store. It doubles while that store fails.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PATIENCE: Duration = Duration::from_secs(32);
-/// How often a start that every store has answered looks whether its first copy has been written.
-const RECHECK_EVERY: Duration = Duration::from_millis(20);
+/// How often a start that every store has answered looks whether a lost copy has been written anew.
+const RECHECK_EVERY: Duration = Duration::from_millis(200);
 const STOPPED: &str = "the witness has stopped";
 
 /// Where a store is, and how to open it.
@@ -131,7 +131,8 @@ async fn check(copiers: &[Copier], queue: &DeskQueue) {
             );
             break;
         }
-        if copiers.is_empty() || copiers.iter().any(|it| it.has_copy.load(Relaxed)) {
+        let is_new = queue.visit(|desk| desk.uncopied.is_noted()).await == Some(true);
+        if is_new || copiers.is_empty() || copiers.iter().any(|it| it.has_copy.load(Relaxed)) {
             break;
         }
         sleep(RECHECK_EVERY).await;

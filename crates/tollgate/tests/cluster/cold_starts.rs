@@ -1,6 +1,7 @@
 //! Every node and witness starts again, on disks that may be old ones, and only the archive can tell.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,7 +11,7 @@ use tollgate_client::{Client, Error};
 use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
 
-use crate::archive::{copy, spec};
+use crate::archive::{copy, spec, tables};
 use crate::backups::{A_WHILE, COPIES_OF_MARKS};
 use crate::commands::{refusal_of, tollgate};
 use crate::old_disks::{ALL, spend_after_a_backup};
@@ -103,6 +104,19 @@ async fn a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_rep
     cluster.assert_spendable(&coins[14..]).await;
 }
 
+/// A link to itself fails as a bad inode does.
+#[tokio::test]
+async fn a_store_that_fails_for_one_copy_of_marks_can_be_given_up() {
+    let (mut cluster, coins) = after_a_power_cut().await;
+    let store = cluster.local.archive_dir();
+    let marks = store.join(COPIES_OF_MARKS).join("witness-1.marks");
+    fs::remove_file(&marks).and_then(|()| symlink(&marks, &marks)).unwrap();
+    cluster.power_on();
+    cluster.own_alarm(0, "cannot read the archive").await;
+    run(&mut tollgate(&cluster, &format!("give-up-store {} --no-disk-went-back", store.display())));
+    cluster.assert_spendable(&coins).await;
+}
+
 /// The coin's shard has nothing new in its own stream.
 #[tokio::test]
 async fn a_shard_that_went_back_notices_that_another_shards_payment_spent_its_coin() {
@@ -127,6 +141,18 @@ async fn a_shard_that_went_back_notices_that_another_shards_payment_spent_its_co
         cluster.assert_refuses(0, first.id(), &rival).await;
     }
     cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, &format!("payment {}", first.id())).await;
+    cluster.coin_on(&shards[2], &cluster.alice).await;
+
+    // A segment that no store shows soundly is not an empty one, and one sound copy is enough.
+    cluster.local.cut_power();
+    let stream = tollgate_archive::names::stream(0, shards[1].group.first());
+    let segments = cluster.local.archive_dirs().map(|store| tables(&store.join(&stream)).remove(0));
+    let sound = fs::read(&segments[0]).unwrap();
+    segments.iter().for_each(|segment| fs::write(segment, vec![0; sound.len()]).unwrap());
+    cluster.power_on();
+    cluster.wait_for_alarm(AlarmKind::ArchiveUnusable, "until every store has been read").await;
+    cluster.assert_refuses(0, first.id(), &rival).await;
+    fs::write(&segments[0], sound).unwrap();
     cluster.coin_on(&shards[2], &cluster.alice).await;
 }
 

@@ -83,6 +83,17 @@ async fn a_witness_that_was_seated_during_an_outage_writes_its_first_copy_after_
     assert_eq!(archived_count(&site, 0).await, Some(1));
 }
 
+/// A link that leads nowhere reads as empty, and takes no file.
+#[tokio::test]
+async fn a_witness_that_never_had_a_copy_is_checked_without_writing_one() {
+    let site = Site::new(1).await;
+    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    std::os::unix::fs::symlink("nowhere/at-all", file.parent().unwrap()).unwrap();
+    let _witness = site.start().await;
+    site.node().read_until(Standing::Checked).await;
+    assert!(!file.exists());
+}
+
 #[tokio::test]
 async fn a_later_epoch_in_one_store_retires_a_witness_whatever_its_disk() {
     let (site, mut node, _) = stopped_witness().await;
