@@ -40,3 +40,24 @@ A founding roster is exempt, so that a new cluster needs no store.
 
 Seed 264 then ended with a directory that lacked a marked entry, in a run that lets only a minority forget. Both holders had been reverted within a second. The first counted as current again at once, since nobody had applied that entry.
 The refusal was right, and the simulator's count of faults was wrong. It injects the same faults as before. It now excuses that wait only if no voter has the entry, nobody has ever applied it, a majority lost it by injected faults, and a replica reports the loss.
+
+## Putting the newest disks back
+
+An independent tester of the design review's suspects (a model) started everything from a backup, with stale copies of the marks. One shard refused with `archive_mismatch`. The runbook said to start on the newest disks.
+That shard then served, and all the others waited for good.
+
+### Why no fix exists
+
+Nothing shows the other shards that they have gone back, so they serve, as they must after a power cut. Their witnesses copy the new marks to the archive, and take them from there onto the newest disks.
+Those marks may cover acks that only the backup's disks have, so the newest disks must not pass them.
+
+### Ideas that we rejected
+
+- **No shard commits until all have compared themselves with the archive.** One dead shard would then stop all the others.
+- **Drop the marks of a start that accepted no payment.** Its shards have also stored watermarks, and the newest disks may have unarchived payments below those.
+
+### Why the restore must do without the witnesses
+
+We first tried `plan --retire`, and salvaged all three newest disks. The marks of the mistaken start outranked the true ones, so the plan said `missing none` and left out 11 of 12 unarchived acks.
+Salvage without witnesses found such an ack, but `plan` refused it, since it lay below a watermark that the mistaken start had stored. So the runbook restores without witnesses, which at least reports those acks as `maybe_lost`.
+`a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_to_its_loss` follows it.
