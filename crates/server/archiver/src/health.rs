@@ -264,7 +264,7 @@ impl ArchiveHealth {
             |it: &&Trouble| !it.is_mismatch && (!it.is_transient || it.since.elapsed() >= PATIENCE);
         if !unread_stores.is_empty() {
             let message = format!(
-                "most witnesses have restarted, so shards of {me} refuse requests until every store has been read: {}. \
+                "most witnesses were restarted or abandoned, so shards of {me} refuse requests until every store has been read: {}. \
                  Bring it back, or see `tollgate give-up-store`",
                 unread_stores.join("; ")
             );
