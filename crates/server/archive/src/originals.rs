@@ -4,8 +4,9 @@
 //! a file that names the store's [identity](Archive::identity). A copy has that file too, but another identity.
 
 use bytes::Bytes;
-use tollgate_archive_rules::names;
+use tollgate_archive_rules::{Epoch, names};
 
+use crate::archive::{encode_json, read_json};
 use crate::{Archive, Error, Result, Store, moves::read_manifest};
 
 impl Archive {
@@ -17,6 +18,26 @@ impl Archive {
 
     pub async fn is_original(&self) -> Result<bool> {
         is_original(&self.store).await
+    }
+
+    /// Gives this archive's manifest to a store whose own is damaged, and returns whether it did. That changes the store's
+    /// identity, so nodes compare it as one that was replaced. An original stays one.
+    pub async fn mend_manifest_of(&self, store: &Store) -> Result<bool> {
+        let (ledger, was_original) = (self.ledger(), is_original(store).await?);
+        let epoch: Epoch = read_json(store, &names::epoch(self.epoch().number), Some(ledger)).await?;
+        // The checksum does not cover the ledger's ID.
+        let is_damaged = matches!(
+            read_manifest(store, Some(ledger)).await,
+            Err(Error::Damaged { .. } | Error::OtherLedger { .. })
+        );
+        if !is_damaged || epoch != *self.epoch() {
+            return Ok(false);
+        }
+        store.replace(names::MANIFEST, encode_json(ledger, &self.manifest)).await?;
+        if was_original {
+            Self::declare_original(store).await?;
+        }
+        Ok(true)
     }
 
     /// What tells this store from a copy of it, however complete, unless that is a clone of the whole file system.

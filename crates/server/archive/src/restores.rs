@@ -6,7 +6,7 @@ use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, IdleMark, Result, Store, frame};
 
-const DRILL: &str = "drill";
+pub(crate) const DRILL: &str = "drill";
 
 /// The restores that mean to begin one epoch. A store may let two racing creates succeed, so each has a file of its own.
 pub struct RestoreClaims<'a> {
@@ -16,7 +16,7 @@ pub struct RestoreClaims<'a> {
 
 impl<'a> RestoreClaims<'a> {
     pub fn of(store: &'a Store, epoch: u32) -> Self {
-        Self { store, folder: format!("restores/{epoch:06}") }
+        Self { store, folder: claims_folder(epoch) }
     }
 
     /// The file of a claim other than `own`, if there is one.
@@ -35,6 +35,10 @@ impl<'a> RestoreClaims<'a> {
     fn name(&self, claim: &str) -> String {
         format!("{}/{claim}.json", self.folder)
     }
+}
+
+pub(crate) fn claims_folder(epoch: u32) -> String {
+    format!("restores/{epoch:06}")
 }
 
 impl Archive {

@@ -39,6 +39,19 @@ pub(crate) fn connect<'a>(
     Connections::new(builder, prefix).map_err(unsuitable)
 }
 
+/// Refuses a URL whose objects would lie below another prefix than it names, since the library escapes some characters. Archives
+/// that already lie there open as ever, so this is only for new ones.
+pub fn check_new_s3_prefix(url: &str) -> Result<()> {
+    let prefix = url.splitn(4, '/').nth(3).unwrap_or_default().trim_end_matches('/');
+    let stored = object_store::path::Path::from(prefix);
+    if stored.as_ref() == prefix {
+        return Ok(());
+    }
+    Err(Error::Unsuitable(format!(
+        "its prefix would be written as {stored}. Choose one of ASCII letters, digits, `-`, `_`, `.` and single slashes"
+    )))
+}
+
 /// Whether two names are spellings of one option, as `endpoint` and `aws_endpoint_url` are.
 pub fn is_same_s3_option(one: &str, other: &str) -> bool {
     matches!((key(one), key(other)), (Ok(one), Ok(other)) if one == other)

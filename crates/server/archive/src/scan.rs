@@ -111,7 +111,7 @@ impl Archive {
         .await
     }
 
-    /// Reads every permanent file of every epoch whole, and returns what is wrong with the first few that are damaged.
+    /// Reads every lasting file of every epoch whole, and returns what is wrong with the first few that are damaged.
     pub async fn damaged_files(&self) -> Result<Vec<Error>> {
         let files = self.store.pages(names::EPOCHS).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
         let check = |file: Listed| async move {
@@ -125,7 +125,8 @@ impl Archive {
         };
         let faults =
             files.map_ok(check).try_buffer_unordered(STREAMS_AT_ONCE).try_filter_map(async |it| Ok(it));
-        let faults = faults.take(MOST_FAULTS).try_collect().await?;
+        let mut faults: Vec<Error> = faults.take(MOST_FAULTS).try_collect().await?;
+        faults.extend(self.damaged_side_files().await?);
         self.check_present().await.map(|()| faults)
     }
 

@@ -13,7 +13,7 @@ use tollgate_topology::{GroupId, NodeId};
 
 use crate::{Error, Result, Store, frame};
 
-const NOTES: &str = "upgrade";
+pub(crate) const NOTES: &str = "upgrade";
 const MARKS: &str = "epochs/000000/marks";
 const SUCCESSORS_MARKS: &str = "epochs/000001/witnesses";
 const REVOCATIONS: &str = "revocations";

@@ -87,7 +87,10 @@ impl Archive {
         if from.epoch != self.epoch().number {
             return Err(BrokenRule("the cursor is of another epoch").into());
         }
-        self.check_present().await?;
+        // A segment is confirmed afterwards. A bucket is no mount point, and would charge for a second look.
+        if self.store.is_directory() || addition.segment.is_none() || from.position == 0 {
+            self.check_present().await?;
+        }
         if from.position == 0 {
             self.record_origin(from).await?;
         }

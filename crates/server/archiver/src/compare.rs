@@ -15,9 +15,12 @@ use tollgate_topology::GroupId;
 
 use crate::archiver::Archiver;
 use crate::health::FileCheck;
+use crate::node_archive::NodeArchive;
 use crate::routine::RoutinePace;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+/// The least pause between two checks of the side files, in pauses for a listing.
+const SIDE_FILES_PAUSE: u32 = 50;
 
 pub(super) async fn run(archiver: Arc<Archiver>) {
     loop {
@@ -36,6 +39,22 @@ pub(super) async fn keep_vetting(archiver: Arc<Archiver>) {
         sleep(BETWEEN_ROUNDS).await;
         if let Ok(fault) = vet_new_stores(&archiver).await {
             archiver.archive.health.set_lost_file(FileCheck::NewStores, fault.map(|error| error.to_string()));
+        }
+    }
+}
+
+/// The nodes of the first shard do this. They begin at once, since an earlier build may have left a store without those files.
+pub(super) async fn keep_side_files(archiver: Arc<Archiver>) {
+    let NodeArchive { stores, health, .. } = &*archiver.archive;
+    loop {
+        sleep(BETWEEN_ROUNDS).await;
+        let mut routes = archiver.lanes.replicas().await.into_iter().filter_map(|it| it.status.route);
+        if !routes.any(|it| it.group != GroupId::DIRECTORY && it.range.first == 0) {
+            health.set_lost_file(FileCheck::SideFiles, None);
+        } else if let Ok(comparison) = stores.mend_side_files().await {
+            health.note_restored(comparison.restored);
+            health.set_lost_file(FileCheck::SideFiles, comparison.fault.map(|error| error.to_string()));
+            sleep(archiver.pace.per_listing * (SIDE_FILES_PAUSE + comparison.requests as u32)).await;
         }
     }
 }

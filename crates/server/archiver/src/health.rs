@@ -47,6 +47,7 @@ pub(super) enum FileCheck {
     NewStores,
     Listings,
     Scrub,
+    SideFiles,
 }
 
 /// One kind of work may succeed while another fails, so each has its own trouble.

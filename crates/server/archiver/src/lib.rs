@@ -62,6 +62,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
         archiver.spawn(scrub::run(archiver.clone()));
         archiver.spawn(export_lag::run(archiver.clone()));
         archiver.spawn(compare::run(archiver.clone()));
+        archiver.spawn(compare::keep_side_files(archiver.clone()));
         archiver.spawn(compare::keep_vetting(archiver.clone()));
         archiver.spawn(reads::repeat_failed_read(archiver.clone()));
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store, StoreAddress};
+use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store, StoreAddress, check_new_s3_prefix};
 use tollgate_directory::Genesis;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -113,9 +113,13 @@ impl ArchiveLocation {
         let testing = async {
             let store = self.store()?;
             match Archive::open(store.clone(), genesis.ledger.id, 0, Default::default()).await {
-                Ok(_) | Err(Error::Missing { .. }) => Archive::test_store(&store).await,
-                Err(error) => Err(error),
+                Err(Error::Missing { .. }) if let Place::S3 { url, .. } = &self.place => {
+                    check_new_s3_prefix(url)?
+                }
+                Ok(_) | Err(Error::Missing { .. }) => {}
+                Err(error) => return Err(error),
             }
+            Archive::test_store(&store).await
         };
         let creates = testing.await.map_err(|error| self.cannot_create(error))?;
         if creates == Creates::MayRace {

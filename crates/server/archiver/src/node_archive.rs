@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store};
+use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store, names};
 use tollgate_directory::Genesis;
 
 use crate::health::ArchiveHealth;
@@ -124,17 +124,35 @@ impl NodeArchive {
         Ok(self.stores.stores()[number].opened().ok_or(Error::Untrusted)?.note_addresses(&addresses).await?)
     }
 
+    /// Repairs a store's manifest from a store that is believed, if there is one.
+    pub(crate) async fn mend_manifest(&self, number: usize) -> Result<(), Error> {
+        for donor in self.stores.stores() {
+            if let Some(archive) = donor.opened()
+                && donor.is_believed().await
+                && archive.check_present().await.is_ok()
+            {
+                let has_mended = archive.mend_manifest_of(&self.store(number).await?).await?;
+                self.health.note_restored(has_mended.then(|| names::MANIFEST.into()));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn store(&self, number: usize) -> Result<Store, Error> {
+        let location = self.locations[number].clone();
+        let turn = self.opening[number].clone().acquire_owned().await.expect("it is never closed");
+        spawn_blocking(move || (location.store(), turn)).await.expect("it does not panic").0
+    }
+
     pub(crate) async fn open(&self, number: usize, genesis: &Genesis) -> Result<&Archive, Error> {
         let mirror = &self.stores.stores()[number];
         if let Some(archive) = mirror.opened() {
             return Ok(archive);
         }
-        let store = match self.locations.get(number).cloned() {
-            Some(location) => {
-                let turn = self.opening[number].clone().acquire_owned().await.expect("it is never closed");
-                spawn_blocking(move || (location.store(), turn)).await.expect("it does not panic").0?
-            }
-            None => {
+        let store = match self.discards() {
+            false => self.store(number).await?,
+            true => {
                 let store = Store::discarding();
                 location::found(&store, genesis).await.map(|()| store)?
             }

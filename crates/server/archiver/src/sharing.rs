@@ -31,7 +31,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
+use tollgate_archive::{Error, LeftProbe, Mirror, Probe, names};
 use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 
 use crate::archiver::Archiver;
@@ -70,6 +70,11 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
         was_alone = is_alone;
         if let Err(error) = result {
             health.note_store_failure(number, locations.get(number), &error);
+            if matches!(&error, Error::Damaged { name, .. } | Error::OtherLedger { name, .. } if name == names::MANIFEST)
+            {
+                // If this fails, the alarm stands.
+                _ = timeout(PROBE_WITHIN, archiver.archive.mend_manifest(number)).await;
+            }
             sleep(pause).await;
             pause = (pause * 3 / 2).min(LONGEST_RETRY);
             continue;

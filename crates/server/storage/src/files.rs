@@ -1,7 +1,10 @@
 //! The thread that writes and reads checkpoints, pages and history. It runs every disk job except log writes, one at
 //! a time and in order.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
@@ -28,13 +31,11 @@ pub enum FileTask {
 }
 
 pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()> {
-    let mut files = Files { shared, drafts: HashMap::new() };
+    let mut files = Files { shared, drafts: HashMap::new(), new_pages: HashMap::new() };
     for task in tasks {
         match task {
             FileTask::Job(job, on_done) => files.run(job, &*on_done)?,
-            FileTask::ReadPage(group, number, on_read) => {
-                on_read(files.shared.pages.read(files.shared.checkpoints.page_set(group), number)?)
-            }
+            FileTask::ReadPage(group, number, on_read) => on_read(files.read_page(group, number)?),
             FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.shared.history.add(rows))?,
         }
     }
@@ -44,6 +45,8 @@ pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()
 struct Files {
     shared: Arc<SharedStorage>,
     drafts: HashMap<GroupId, CheckpointWriter>,
+    /// The pages that this start has added to each group's present set, and has not deleted.
+    new_pages: HashMap<GroupId, BTreeSet<u64>>,
 }
 
 impl Files {
@@ -75,21 +78,28 @@ impl Files {
             DiskJob::WriteRows { group, token, .. } => on_done(DiskDone::PieceWritten { group, token }),
             DiskJob::WritePage { group, number, bytes } => {
                 self.write_page(checkpoints.page_set(group), number, &bytes)?;
+                self.new_pages.entry(group).or_default().insert(number);
                 self.shared.page_backlog.remove(bytes.len());
             }
             // The lane queued a flush of its history before this job, so those rows are already synced.
             DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");
-                let first_page = draft.header().pages.start;
+                let (first_page, old_set) = (draft.header().pages.start, checkpoints.page_set(group));
                 checkpoints.finish(draft, self.shared.history.edition())?;
                 on_done(DiskDone::CheckpointFinished { group, token });
-                pages.retain(checkpoints.page_set(group), |number| number >= first_page)?;
+                let set = checkpoints.page_set(group);
+                self.new_pages
+                    .entry(group)
+                    .or_default()
+                    .retain(|&number| set == old_set && number >= first_page);
+                pages.retain(set, |number| number >= first_page)?;
             }
             DiskJob::AbandonCheckpoint(group) => {
                 self.drafts.remove(&group);
                 pages.retain(checkpoints.page_set(group), |_| true)?;
             }
             DiskJob::DeleteCheckpoint(group) => {
+                self.new_pages.remove(&group);
                 checkpoints.delete(group).and_then(|()| pages.delete(group))?
             }
             DiskJob::ForgetHistory(range) => {
@@ -125,6 +135,14 @@ impl Files {
             }
         }
         Ok(())
+    }
+
+    /// A page that is gone although this thread has not deleted it is damage.
+    fn read_page(&self, group: GroupId, number: u64) -> Result<Option<Bytes>> {
+        let SharedStorage { checkpoints, pages, .. } = &*self.shared;
+        let is_held = self.new_pages.get(&group).is_some_and(|pages| pages.contains(&number))
+            || checkpoints.get(group).is_some_and(|it| it.header().pages.contains(&number));
+        is_held.then(|| pages.read_needed(checkpoints.page_set(group), number)).transpose()
     }
 
     fn write_page(&self, set: PageSet, number: u64, bytes: &[u8]) -> Result<()> {

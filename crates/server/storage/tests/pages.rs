@@ -73,6 +73,22 @@ fn a_missing_page_is_damage() {
 }
 
 #[test]
+fn so_is_one_that_goes_missing_while_the_node_runs_whether_or_not_a_checkpoint_names_it() {
+    for lost in 0..2 {
+        let dir = TempDir::new().unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
+        node.host(shard(0));
+        write_pages(&node, 0..2);
+        checkpoint(&node, 5, 0..1);
+        assert_eq!(held(&node), [0, 1]);
+        fs::remove_file(&files(&dir.path().join("spool"))[lost]).unwrap();
+        let (reply, replied) = crossbeam_channel::bounded(1);
+        node.storage.read_page(shard(0), lost as u64, move |bytes| reply.send(bytes).unwrap());
+        assert!(replied.recv().is_err(), "page {lost} was taken for archived");
+    }
+}
+
+#[test]
 fn pages_that_the_disk_cannot_keep_up_with_take_only_so_much_memory() {
     const PAGES: u64 = 300;
     let dir = TempDir::new().unwrap();

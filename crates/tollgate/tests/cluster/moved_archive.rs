@@ -217,3 +217,26 @@ async fn wait_for_probes(folder: &Path, count: usize) {
         eventually("a probe", async || (newest() > last).then_some(())).await;
     }
 }
+
+#[tokio::test]
+async fn a_damaged_manifest_is_repaired_from_the_other_store() {
+    let cluster = cluster_that_knows_its_stores().await;
+    let manifest = cluster.local.archive_dir().join(names::MANIFEST);
+    let sound = fs::read_to_string(&manifest).unwrap();
+    fs::write(&manifest, sound.replace("period", "peRiod")).unwrap();
+    cluster.coin_on(&cluster.shards().await[0], &new_key()).await;
+    cluster.wait_until_archived().await;
+    assert_eq!(fs::read_to_string(&manifest).unwrap(), sound);
+}
+
+#[test]
+fn init_refuses_a_prefix_that_would_be_escaped() {
+    let folder = TempDir::new().unwrap();
+    let (_server, endpoint) = crate::programs::start_s3(folder.path());
+    let mut init = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    init.current_dir(&folder)
+        .envs(crate::archive::in_buckets(&endpoint, spec(&[])).env)
+        .args("init --node a --replicas 1 --archive s3://bucket/team~a --archive-is-replicated".split(' '))
+        .args(crate::setting_up::WITNESSES.split(' '));
+    assert!(refusal_of(init).contains("team%7Ea"));
+}

@@ -10,6 +10,7 @@
 
 mod repair;
 mod scrub;
+mod side_files;
 mod writes;
 
 use std::collections::BTreeSet;

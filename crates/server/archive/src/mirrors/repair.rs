@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use tollgate_archive_rules::{AcceptedId, Epoch, Segment, StreamCursor, names};
 
 use super::Mirrors;
@@ -65,7 +65,8 @@ pub(crate) enum Content {
 impl Mirrors {
     /// Compares the whole archive, and fills the stores that have been replaced. Also returns whether they may now be believed.
     pub async fn vet_new_stores(&self) -> Result<(Comparison, bool)> {
-        let comparison = self.compare(names::EPOCHS).await?;
+        let mut comparison = self.compare(names::EPOCHS).await?;
+        comparison.restored.extend(self.mend_side_files().await?.restored);
         let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
         Ok((comparison, is_clean))
     }
@@ -178,13 +179,12 @@ impl Mirrors {
 
     /// Gives a file to each store in which it is absent or damaged, and returns whether there was any.
     pub async fn restore(&self, name: &str) -> Result<bool> {
-        let copies = self.on_all(|archive| async move {
-            match archive.checked_file(name).await {
-                Err(error) if error.is_transient() => Err(error),
-                copy => Ok(copy),
-            }
-        });
-        let copies = copies.await?;
+        Ok(self.restore_and_read(name).await?.0)
+    }
+
+    /// Like [`Self::restore`]. For a segment or an origin, it also returns where the stream goes on.
+    pub(super) async fn restore_and_read(&self, name: &str) -> Result<(bool, Option<StreamCursor>)> {
+        let copies = self.copies(|archive| archive.checked_file(name)).await?;
         let sound = || copies.iter().flatten().flatten();
         let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
         let Some((file, content)) = donors.flat_map(|(_, copy)| copy).flatten().next() else {
@@ -196,7 +196,33 @@ impl Mirrors {
         if sound().any(|(_, other)| other != content) {
             return Err(Error::Mismatch { name: name.into() });
         }
-        let (file, mut has_restored) = (file.clone(), false);
+        let next = if let Content::Cursor(next) = content { Some(*next) } else { None };
+        Ok((self.give(name, file.clone(), copies).await?, next))
+    }
+
+    /// What each store has of a file, or what is wrong with it there. It fails if a store cannot tell.
+    pub(super) async fn copies<'a, T, F>(
+        &'a self,
+        read: impl Fn(&'a Archive) -> F,
+    ) -> Result<Vec<Result<Option<T>>>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let unless_transient = |copy: Result<Option<T>>| match copy {
+            Err(error) if error.is_transient() => Err(error),
+            copy => Ok(copy),
+        };
+        self.on_all(|archive| read(archive).map(unless_transient)).await
+    }
+
+    /// Writes the file to each store that has no sound copy, and returns whether there was any.
+    pub(super) async fn give<T>(
+        &self,
+        name: &str,
+        file: Bytes,
+        copies: Vec<Result<Option<T>>>,
+    ) -> Result<bool> {
+        let mut has_restored = false;
         for (store, copy) in self.stores.iter().zip(copies) {
             has_restored |= match copy {
                 Ok(Some(_)) => false,

@@ -5,6 +5,8 @@
 //!
 //! How far a folder's pass has got is kept in the archive itself. So it outlasts restarts, changes of leader, moves and
 //! splits. That record only ever lags, so whoever writes it last is right enough, and readers need no agreement.
+//!
+//! No shard knows which files an ended epoch must have. So there each segment that is read makes the next one due, up to the stream's end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,6 +59,8 @@ pub struct Scrub {
     /// The next files of this pass, with their sizes.
     listed: BTreeMap<String, u64>,
     has_unlisted: bool,
+    /// For a stream of an ended epoch, the position that its segments must reach. Otherwise it is 0.
+    end: u64,
     /// The work that is left in this pass, in bytes.
     work_left: u64,
     /// Why some of the failed files cannot be restored.
@@ -82,6 +86,8 @@ impl Mirrors {
     pub async fn scrub_folders(&self, ranges: &[IdRange]) -> Result<Vec<ScrubFolder>> {
         let mut folders = Vec::new();
         for epoch in 0..=self.any().ok_or(Error::Untrusted)?.epoch().number {
+            let ended = self.recorded_ends(epoch)?.into_iter().flat_map(BTreeMap::keys);
+            folders.extend(ended.map(|&shard| ScrubFolder { epoch, stream: Some(shard) }));
             let streams = &names::streams(epoch);
             let streams = self.on_all(|archive| archive.store.numbered_folders(streams, 16)).await?;
             let streams = streams.into_iter().flatten().map(Some).chain([None]);
@@ -93,6 +99,27 @@ impl Mirrors {
         folders.sort_unstable();
         folders.dedup();
         Ok(folders)
+    }
+
+    /// Where the epoch after this one says that its streams end. One that 1.0.0 began does not say.
+    fn recorded_ends(&self, epoch: u32) -> Result<Option<&BTreeMap<u32, u64>>> {
+        let mut lineage = self.any().ok_or(Error::Untrusted)?.lineage().iter();
+        let next = lineage.find(|next| next.predecessor.as_ref().is_some_and(|it| it.epoch == epoch));
+        Ok(next.and_then(|next| next.opening.as_ref()).map(|it| &it.old_ends).filter(|ends| !ends.is_empty()))
+    }
+
+    /// See [`Scrub::end`].
+    async fn end_of(&self, ScrubFolder { epoch, stream }: ScrubFolder) -> Result<u64> {
+        let has_ended = epoch < self.any().ok_or(Error::Untrusted)?.epoch().number;
+        let Some(shard) = stream.filter(|_| has_ended) else { return Ok(0) };
+        if let Some(ends) = self.recorded_ends(epoch)? {
+            return Ok(ends.get(&shard).copied().unwrap_or(0));
+        }
+        match self.idle_mark_in(epoch, shard).await {
+            // The check of the side files reports that.
+            Err(Error::Damaged { .. }) => Ok(0),
+            mark => Ok(mark?.map_or(0, |mark| mark.at.position)),
+        }
     }
 
     /// Goes on from where any node last got to.
@@ -116,6 +143,7 @@ impl Mirrors {
             progress,
             listed: BTreeMap::new(),
             has_unlisted: true,
+            end: 0,
             work_left: 0,
             faults: BTreeMap::new(),
             retries: 0,
@@ -166,7 +194,8 @@ impl Scrub {
 
     /// Takes the next names that any store has. Returns about how many requests that took.
     async fn list(&mut self, stores: &Mirrors) -> Result<usize> {
-        let (ScrubFolder { epoch, stream }, reached) = (self.folder, &self.progress.reached);
+        self.end = stores.end_of(self.folder).await?;
+        let (ScrubFolder { epoch, stream }, reached, end) = (self.folder, &self.progress.reached, self.end);
         let folder = &stream.map_or_else(|| names::ids(epoch), |shard| names::stream(epoch, shard));
         let listings = stores.on_all(|archive| async move {
             let (mut first, mut count, mut work) = (BTreeMap::new(), 0, 0);
@@ -179,6 +208,9 @@ impl Scrub {
                 }
             };
             stream.is_none().then(|| add(names::epoch(epoch), 0));
+            if let Some(shard) = stream.filter(|_| end > 0) {
+                add(names::origin(epoch, shard), 0);
+            }
             archive.store.visit(folder, add).await?;
             Ok((first, count, work))
         });
@@ -198,7 +230,7 @@ impl Scrub {
         let mut bytes = 0;
         let fits = |&(_, &size): &(&String, &u64)| (bytes < STEP_BYTES, bytes += size).0;
         let next = self.listed.iter().take(STEP_FILES).take_while(fits);
-        for outcome in join_all(next.map(|(name, _)| stores.restore(name))).await {
+        for outcome in join_all(next.map(|(name, _)| stores.restore_and_read(name))).await {
             // One file that cannot be read must not hold up the rest, but an outage must not have them all skipped.
             let has_room = self.progress.failed.len() < MAX_FAILED;
             let outcome = match outcome {
@@ -207,7 +239,14 @@ impl Scrub {
             };
             let (name, size) = self.listed.pop_first().expect("it was just read");
             match outcome {
-                Ok(has_restored) => step.restored.extend(has_restored.then(|| name.clone())),
+                Ok((has_restored, next)) => {
+                    step.restored.extend(has_restored.then(|| name.clone()));
+                    let due =
+                        next.filter(|it| has_room && it.position < self.end).map(|it| names::segment(&it));
+                    if let Some(due) = due.filter(|it| !self.listed.contains_key(it)) {
+                        self.progress.failed.entry(due).or_insert(self.progress.began);
+                    }
+                }
                 Err(_) if has_room => {
                     _ = self.progress.failed.entry(name.clone()).or_insert(self.progress.last_began)
                 }
@@ -227,7 +266,10 @@ impl Scrub {
         (self.retries, step.requests) = (self.retries + 1, step.requests + 1);
         match stores.restore(&name).await {
             Err(error) if error.is_transient() => {}
-            // A file that every store has lost is for the shard's own walk to report.
+            Err(error @ Error::Missing { .. }) if self.end > 0 => {
+                _ = self.faults.insert(name, error.to_string())
+            }
+            // Any other file that every store has lost is for the shard's own walk to report.
             outcome @ (Ok(_) | Err(Error::Missing { .. })) => {
                 failed.remove(&name);
                 self.faults.remove(&name);

@@ -1,6 +1,7 @@
 //! The archive against a directory and against a real S3 server.
 
 mod duckdb;
+mod ended_epochs;
 mod faults;
 mod follow;
 mod ids;

@@ -1,0 +1,96 @@
+//! Keeping the small files in every store: the marks that close an ended epoch, founders' claims, an upgrade's notes, and so on.
+//!
+//! Such a *side file* is anything in an epoch's folder but its streams and sealed files, which are [compared](super::repair),
+//! and [what its writers keep up](names::is_kept_by_its_writers). The top of a store may hold other people's files, so there only
+//! the archive's own folders count. Two sound copies of a side file may differ, and then both stay.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use tollgate_archive_rules::names;
+
+use super::{Comparison, Mirrors};
+use crate::{Archive, Error, IdleMark, Result, frame, restores, upgrade};
+
+impl Mirrors {
+    /// Gives each side file to the stores in which it is absent or damaged.
+    pub async fn mend_side_files(&self) -> Result<Comparison> {
+        let listed = self.on_all(|archive| archive.side_files(archive.epoch().number)).await?;
+        let names = BTreeSet::from_iter(listed.concat());
+        let mut comparison = Comparison { requests: names.len(), ..Comparison::default() };
+        for name in names {
+            match self.mend_side_file(&name).await {
+                Ok(has_restored) => comparison.restored.extend(has_restored.then_some(name)),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => comparison.fault = Some(error),
+            }
+        }
+        Ok(comparison)
+    }
+
+    async fn mend_side_file(&self, name: &str) -> Result<bool> {
+        if names::is_permanent(name) {
+            return self.restore(name).await;
+        }
+        let copies = self.copies(|archive| archive.side_file(name)).await?;
+        let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
+        let best = donors.flat_map(|(_, copy)| copy).flatten().max_by_key(|(_, watermark)| watermark);
+        match best.map(|(file, _)| file.clone()) {
+            Some(file) => self.give(name, file, copies).await,
+            None => copies.into_iter().find_map(Result::err).map_or(Ok(false), Err),
+        }
+    }
+}
+
+impl Archive {
+    /// The names that side files have, or may have, while `present` is the latest epoch.
+    pub(crate) async fn side_files(&self, present: u32) -> Result<Vec<String>> {
+        // An upgrade deletes notes, and a restore its claim, only before their epoch has begun.
+        let mut folders = vec![upgrade::NOTES.to_owned(), names::LOSSES.to_owned()];
+        folders.extend((1..=present).map(restores::claims_folder));
+        let mut files = vec![restores::DRILL.to_owned()];
+        for epoch in 0..=present {
+            let (top, compared) = (names::epoch_folder(epoch), [names::streams(epoch), names::ids(epoch)]);
+            let is_wanted = |name: &String| {
+                !compared.contains(name) && !names::is_kept_by_its_writers(&name[top.len() + 1..])
+            };
+            files.extend(self.store.files(&top).await?.into_iter().filter(is_wanted));
+            let inner = self.store.folders(&top).await?;
+            folders.extend(inner.iter().map(|it| format!("{top}/{it}")).filter(is_wanted));
+            if epoch < present {
+                let shards = self.store.numbered_folders(&names::streams(epoch), 16).await?;
+                files.extend(shards.into_iter().map(|shard| names::idle_mark(epoch, shard)));
+            }
+        }
+        for folder in folders {
+            files.extend(self.store.list(&folder).await?);
+        }
+        Ok(files)
+    }
+
+    /// It is checked if it has a checksum. An idle mark comes with its watermark.
+    pub(crate) async fn side_file(&self, name: &str) -> Result<Option<(Bytes, Option<u64>)>> {
+        let Some(file) = self.store.get(name).await? else { return Ok(None) };
+        if name.ends_with("/watermark") {
+            let IdleMark { watermark, .. } = frame::decode(name, self.ledger(), &file)?;
+            return Ok(Some((file, Some(watermark))));
+        } else if name.ends_with(".disk") {
+            frame::decode::<u64>(name, self.ledger(), &file)?;
+        } else if name.starts_with(upgrade::NOTES) {
+            frame::decode::<Vec<u8>>(name, self.ledger(), &file)?;
+        }
+        Ok(Some((file, None)))
+    }
+
+    /// What is wrong with each side file that is damaged.
+    pub(crate) async fn damaged_side_files(&self) -> Result<Vec<Error>> {
+        let (present, mut faults) = (self.epochs().await?.last().map_or(0, |it| it.number), Vec::new());
+        for name in self.side_files(present).await? {
+            match self.side_file(&name).await {
+                Err(error) if error.is_transient() => return Err(error),
+                checked => faults.extend(checked.err()),
+            }
+        }
+        Ok(faults)
+    }
+}
