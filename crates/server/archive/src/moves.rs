@@ -39,6 +39,7 @@ pub(crate) async fn read_manifest(store: &Store, ledger: Option<LedgerId>) -> Re
 impl Archive {
     /// Notes where a node has its stores, so that a copy of this one shows which stores a move leaves.
     pub async fn note_addresses(&self, addresses: &[StoreAddress]) -> Result<()> {
+        self.check_present().await?;
         self.store.replace(names::ADDRESSES, encode_json(self.ledger(), &addresses)).await
     }
 }
