@@ -138,12 +138,15 @@
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
 - [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
+- [A page that a running leader lost was taken for archived](lost-page-taken-for-archived.md)
 - [A payment that its home had lost was acked again, and did not exist](lost-payment-is-acked-again.md)
 - [A request that was lost just after its shard had been slow was never sent again](lost-request-taken-for-queued.md)
 - [A load that ran out of coins dropped its open requests from the record](lost-requests-in-the-harness.md)
 - [A rotation's file was never restored, so a restore could revive a stolen key](lost-rotation-file.md)
+- [A segment of an ended epoch that every store had lost raised no alarm](lost-segment-of-an-ended-epoch.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
 - [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
+- [A damaged `archive.json` was never repaired, and stopped all archiving](manifest-was-never-repaired.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
@@ -191,6 +194,7 @@
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
+- [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
@@ -208,6 +212,7 @@
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
+- [A store that had passed its comparison was not a whole archive](replaced-store-was-not-whole.md)
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](replay-misses-spooled-payments.md)
 - [A replay made no progress while a few calls to the stores failed](replay-on-a-flaky-store.md)
 - [A replay can refuse statuses and payments for more than 10 s](replay-outlasts-the-limits.md)
