@@ -13,7 +13,7 @@ use crate::node_archive::NodeArchive;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// An abandonment makes two visits within one admin's request.
+/// One admin's request must have time for this, and for silent witnesses and nodes.
 const VISIT_WITHIN: Duration = Duration::from_secs(8);
 
 /// What a visit to all of this node's stores has found.
@@ -22,43 +22,72 @@ pub struct Visit {
     pub notes: Notes,
     /// Each store that did not answer, with the reason.
     pub silent: Vec<String>,
+    /// The numbers of the others.
+    answered: Vec<usize>,
 }
 
 impl Visit {
-    /// Every store has every abandonment, so one is enough to learn of them. A cluster that discards its payments has neither.
-    pub fn has_reached_a_store(&self) -> bool {
-        self.silent.is_empty() || !self.notes.visited.is_empty()
+    /// A store that lists itself has every abandonment, but one that has just replaced another may have none.
+    pub fn shows_every_abandonment(&self) -> bool {
+        self.silent.is_empty()
+            || self.notes.listed_stores().keys().any(|id| self.notes.visited.contains_key(id))
     }
 }
 
+/// What is done in each store before it is read.
+enum Errand {
+    None,
+    TryWriting,
+    Write(Note),
+}
+
 impl Archiver {
-    /// Writes the note, if any, and then reads. The stores need not be confirmed, since most nodes may be lost.
-    pub fn visit_notes(&self, note: Option<Note>) -> impl Future<Output = Visit> + use<> {
+    /// The stores need not be confirmed, since most nodes may be lost.
+    pub fn read_notes(&self) -> impl Future<Output = Visit> + use<> {
+        self.visit((0..self.archive.locations.len()).collect(), Errand::None)
+    }
+
+    /// Writes to the stores that have answered `earlier`, and then reads them. A note stays for good, so none is written unless
+    /// all of them first take a probe.
+    pub async fn write_note(&self, earlier: &Visit, note: Note) -> Visit {
+        let trial = self.visit(earlier.answered.clone(), Errand::TryWriting).await;
+        if trial.silent.is_empty() { self.visit(trial.answered, Errand::Write(note)).await } else { trial }
+    }
+
+    fn visit(&self, stores: Vec<usize>, errand: Errand) -> impl Future<Output = Visit> + use<> {
         let archive = self.archive.clone();
         let task = self.spawn(async move {
-            let visits = (0..archive.locations.len())
-                .map(|it| timeout(VISIT_WITHIN, visit(&archive, it, note.as_ref())));
-            let (mut read, mut silent) = (Vec::new(), Vec::new());
-            for (location, outcome) in archive.locations.iter().zip(join_all(visits).await) {
+            let visits = stores.iter().map(|&it| timeout(VISIT_WITHIN, visit(&archive, it, &errand)));
+            let (mut read, mut silent, mut answered) = (Vec::new(), Vec::new(), Vec::new());
+            for (&number, outcome) in stores.iter().zip(join_all(visits).await) {
+                let location = &archive.locations[number];
                 match outcome {
-                    Ok(Ok(notes)) => read.push(notes),
+                    Ok(Ok(notes)) => {
+                        read.push(notes);
+                        answered.push(number);
+                    }
                     Ok(Err(error)) => silent.push(format!("{location} ({error})")),
                     Err(_) => silent.push(format!("{location} (it does not answer)")),
                 }
             }
-            Visit { notes: Notes::from_iter(read), silent }
+            Visit { notes: Notes::from_iter(read), silent, answered }
         });
         async { task.await.expect("it does not panic") }
     }
 }
 
-async fn visit(archive: &NodeArchive, number: usize, note: Option<&Note>) -> Result<Notes, Error> {
-    while archive.stores.stores()[number].opened().is_none() {
-        sleep(LOOK_EVERY).await;
-    }
+async fn visit(archive: &NodeArchive, number: usize, errand: &Errand) -> Result<Notes, Error> {
+    let store = loop {
+        match archive.stores.stores()[number].opened() {
+            Some(store) => break store,
+            None => sleep(LOOK_EVERY).await,
+        }
+    };
     let book = open(archive, number).await?;
-    if let Some(note) = note {
-        book.write(note).await?;
+    match errand {
+        Errand::None => {}
+        Errand::TryWriting => store.check_writable().await?,
+        Errand::Write(note) => book.write(note).await?,
     }
     book.read().await
 }

@@ -21,26 +21,33 @@ pub async fn abandon(node: &Operator, statement: &AbandonWitnesses) -> Result<Ab
     let abandonment = draw_up(node, &view.witnesses, &statement.witnesses).await?;
     // With nobody gone, a quorum still has most of a roster's disks, and so meets that of any restore.
     if !abandonment.gone.is_empty() {
-        // The first visit only looks, so that a refusal leaves no note.
-        for note in [None, Some(Note::Abandonment(abandonment.clone()))] {
-            rule_out_a_restore(
-                node.gauges.archiver.visit_notes(note).await,
-                statement.nothing_else_survives,
-            )?;
+        let look = node.gauges.archiver.read_notes().await;
+        rule_out_a_restore(&look, statement.nothing_else_survives)?;
+        let visit = node.gauges.archiver.write_note(&look, Note::Abandonment(abandonment.clone())).await;
+        // A store that has just answered is not destroyed, whatever the operator says.
+        if !visit.silent.is_empty() {
+            return Err(refusal(format!(
+                "cannot leave a note in {}. Repair that, and try again",
+                visit.silent.join(" or ")
+            )));
         }
+        rule_out_a_restore(&visit, statement.nothing_else_survives)?;
     }
     Ok(tell_all(node, hosts(&view), LastResort::Abandon(abandonment)).await)
 }
 
 /// A restore may have retired the very witnesses that are gone.
-fn rule_out_a_restore(Visit { notes, silent }: Visit, nothing_else_survives: bool) -> Result<(), ApiError> {
+fn rule_out_a_restore(
+    Visit { notes, silent, .. }: &Visit,
+    nothing_else_survives: bool,
+) -> Result<(), ApiError> {
     if notes.show_a_restore() {
         return Err(refusal(
             "a restore has been planned, so this cluster must not go on. Finish that restore".into(),
         ));
     }
     let former = notes.unvisited().into_iter().map(|it| format!("the store that was once at {it}"));
-    let unread = if silent.is_empty() { former.collect() } else { silent };
+    let unread = if silent.is_empty() { former.collect() } else { silent.clone() };
     if unread.is_empty() || nothing_else_survives {
         return Ok(());
     }
@@ -60,7 +67,7 @@ pub async fn rebuild(node: &Operator, names: &[String]) -> Result<Abandoned, Api
     let view = node.view.borrow().clone();
     let named = || hosts(&view).filter(|it| names.contains(&it.profile.name));
     let probe = async |it| (!tell(node, it, LastResort::Rebuild(Vec::new())).await).then_some(it);
-    let (lost, visit) = tokio::join!(join_all(named().map(probe)), node.gauges.archiver.visit_notes(None));
+    let (lost, visit) = tokio::join!(join_all(named().map(probe)), node.gauges.archiver.read_notes());
     let lost = Vec::from_iter(lost.into_iter().flatten());
     if let Some(name) = names.iter().find(|&name| lost.iter().all(|it| it.profile.name != *name)) {
         return Err(match named().any(|it| it.profile.name == *name) {
@@ -70,7 +77,7 @@ pub async fn rebuild(node: &Operator, names: &[String]) -> Result<Abandoned, Api
             }
         });
     }
-    if !visit.has_reached_a_store() {
+    if !visit.shows_every_abandonment() {
         let stores = visit.silent.join(" or ");
         return Err(refusal(format!(
             "only the archive says whether witnesses were abandoned. Bring back {stores}"

@@ -301,11 +301,10 @@ impl<'a> LaneRunner<'a> {
             LaneEffect::Located(tag, place) => self.locations.reply(tag, place),
             LaneEffect::Abandoned(tag) => self.abandonments.reply(tag, ()),
             LaneEffect::PrepareRebuild(lost) => {
-                let (visit, lanes, index) =
-                    (archiver.visit_notes(None), self.shared.lanes.clone(), self.index);
+                let (visit, lanes, index) = (archiver.read_notes(), self.shared.lanes.clone(), self.index);
                 archiver.spawn(async move {
                     match visit.await {
-                        visit if visit.has_reached_a_store() => {
+                        visit if visit.shows_every_abandonment() => {
                             lanes.0[index].tell(LaneEvent::Rebuild(lost, visit.notes.abandonments()))
                         }
                         visit => tracing::warn!(stores = ?visit.silent, "cannot rebuild without the archive"),

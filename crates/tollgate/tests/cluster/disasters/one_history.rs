@@ -148,6 +148,52 @@ async fn a_rebuild_does_not_take_the_word_of_abandoned_witnesses() {
 }
 
 #[tokio::test]
+async fn a_rebuild_does_not_take_a_store_without_notes_for_a_proof() {
+    let (mut cluster, coins) = settled(3).await;
+    cluster.local.kill_all();
+    let [store, mirror] = cluster.local.archive_dirs();
+    fs::remove_dir_all(mirror.join(NOTES)).unwrap();
+    fs::rename(store.join("archive.json"), store.join("away")).unwrap();
+    cluster.local.node_mut(0).start().unwrap();
+    let refusal = async || run(&cluster, "node rebuild node-2 node-3").await.unwrap_err();
+    eventually("the reason", async || refusal().await.contains("only the archive says").then_some(())).await;
+    fs::rename(store.join("away"), store.join("archive.json")).unwrap();
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn an_abandonment_that_one_store_cannot_take_leaves_no_note_in_the_other() {
+    let (mut cluster, coins) = settled(1).await;
+    kill_two_witnesses(&mut cluster);
+    let [store, mirror] = cluster.local.archive_dirs();
+    let (count, probe) =
+        (|| fs::read_dir(store.join(NOTES)).unwrap().count(), mirror.join("probes/writable"));
+    _ = fs::remove_file(&probe);
+    fs::create_dir(&probe).unwrap();
+    let before = count();
+    assert_says(abandon(&cluster, "--nothing-else-survives").await.unwrap_err(), "cannot leave a note");
+    assert!(count() <= before);
+    fs::remove_dir(&probe).unwrap();
+    abandon(&cluster, "").await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn an_abandonment_is_answered_in_time_beside_a_silent_store_and_silent_nodes() {
+    let (mut cluster, _) = settled(3).await;
+    cluster.local.kill_all();
+    kill_two_witnesses(&mut cluster);
+    fs::remove_file(cluster.local.archive_dir().join("archive.json")).unwrap();
+    cluster.local.node_mut(0).start().unwrap();
+    let words = format!("{ABANDON} --nothing-else-survives");
+    assert_says(
+        eventually("an answer", async || run(&cluster, &words).await.ok()).await,
+        "No answer came from",
+    );
+}
+
+#[tokio::test]
 async fn the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothing() {
     let (mut old, coins) = settled(1).await;
     assert_says(try_plan(old.local.dir(), "--old-cluster-is-stopped").unwrap_err(), "an old node is running");
