@@ -2,6 +2,7 @@
 
 - [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)
 - [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
+- [`witness abandon` timed out beside a silent store and a silent node](abandoning-times-out.md)
 - [`witness abandon` trusted a survivor that had last read the archive before the restore](abandoning-trusts-an-old-reading.md)
 - [The accepted loss of whole disks revived a shard that had moved away](accepted-loss-revives-a-moved-shard.md)
 - [A few tokens kept every admin out of a node](admin-locked-out.md)
@@ -201,6 +202,7 @@
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [`node rebuild` believed a store that had no notes](rebuild-believes-a-store-without-notes.md)
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
@@ -208,6 +210,7 @@
 - [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
 - [`receive` took a payment that the wallet had refunded](refunded-payment-settled-an-invoice.md)
+- [A refused `witness abandon` left its note](refused-abandonment-leaves-a-note.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
