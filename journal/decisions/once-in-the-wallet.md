@@ -38,7 +38,7 @@ We checked the rule on real processes, and not in a model: `copies_of_a_wallet_a
 ## What it costs
 
 - These three commands need the `feed` scope and a search that reaches the present. On a ledger that is busier than `feed_rate` allows, they say "not known". `refund` used to ask the index, and the other two needed no search.
-- They need every shard. If the key has just paid or been paid, they wait up to about a second for idle shards to log their time. In five sales in a row against `tollgate up`, on a very busy machine, `pay` took 196 to 585 ms where it had taken 95 to 306, and `receive` 445 to 686 ms where it had taken 170 to 346.
+- They need every shard, and the archive too unless the wallet has read all that is archived. An independent tester (a model) showed both, and that a default token no longer does. If the key has just paid or been paid, they wait up to about a second for idle shards to log their time. In five sales in a row against `tollgate up`, on a very busy machine, `pay` took 196 to 585 ms where it had taken 95 to 306, and `receive` 445 to 686 ms where it had taken 170 to 346.
 - A payment may have one more input. Copies that need the oldest coin at once take turns.
 - A wallet of an earlier release reads the feed from the beginning, once. Its file now also keeps each of the key's payments that has a reference.
 - Python's `refund` lists all the owner's coins, and once the payment's own coin is spent, reads the history back to the oldest.

@@ -241,3 +241,38 @@ async fn a_payment_to_an_invoice_key_can_be_refunded_and_its_receipt_is_no_incom
     shop.run(&format!("refund {}", &sale[..64]));
     assert_eq!(bob.run("balance")["balance"], "1000");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_receive_that_was_shown_in_part_is_not_taken_back() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let receive = format!("receive {} --invoice a", bob.pay(&shop.address("address --invoice a"), 5)[0]);
+
+    // The log has room for the first line only.
+    let (path, first_line) = (cluster.local.dir().join("log"), b"received 5\n");
+    let log = File::options().create(true).append(true).open(&path).unwrap();
+    log.set_len((1 << 20) - first_line.len() as u64).unwrap();
+    let wallet = tollgate(&cluster, &format!("wallet --wallet shop --deadline 90 {receive}"));
+    let mut limited = Command::new("bash");
+    limited.args(["-c", r#"trap '' XFSZ; ulimit -f 1024; exec "$@""#, "-"]).arg(wallet.get_program());
+    limited.args(wallet.get_args()).envs(wallet.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    assert!(!limited.current_dir(cluster.local.dir()).stdout(log).output().unwrap().status.success());
+    assert!(fs::read(path).unwrap().ends_with(first_line));
+    shop.refuses(&receive, "the invoice is paid");
+}
+
+#[tokio::test]
+async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let shop = WalletCli::with_1000(&cluster, "shop");
+    let sale = cluster
+        .sign(&Draft { outputs: vec![to(&shop.key(), 5); 2], ..cluster.draft(&cluster.coins(1).await) });
+    cluster.via(0).submit(&sale).await.unwrap();
+    let (till, id) = (shop.copy("till", ""), sale.id());
+    shop.run(&format!("refund {id} 5"));
+    shop.run(&format!("receive {id}:0 5"));
+    shop.refuses(&format!("receive {id}:1 5"), "refunds have left 0");
+    shop.run(&format!("refund {id} 5"));
+    till.refuses(&format!("receive {id}:1 5"), "refunds have left 0");
+}

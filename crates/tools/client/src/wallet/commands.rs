@@ -206,10 +206,15 @@ enum Sequel {
 pub async fn run(args: Args) -> Result<()> {
     let (report, sequel) = args.report().await?;
     let text = if args.json { report.json.to_string() } else { report.text };
-    let printed = writeln!(stdout(), "{text}").and_then(|()| stdout().flush());
+    let bytes = (text + "\n").into_bytes();
+    let first_write = stdout().write(&bytes);
+    // A reader may act on the report's first words, so it can be taken back only if none went out.
+    let is_unseen = first_write.is_err();
+    let printed =
+        first_write.and_then(|count| stdout().write_all(&bytes[count..])).and_then(|()| stdout().flush());
     let payer = match sequel {
         Sequel::Paid(wallet) => wallet,
-        Sequel::Received(mut wallet) if printed.is_err() => {
+        Sequel::Received(mut wallet) if is_unseen => {
             wallet
                 .retract_receive()
                 .context("the coin was received, but that can be neither shown nor undone")?;

@@ -15,7 +15,7 @@ pub(super) struct Offer {
     /// All that the parent pays to the main key. At an invoice's key only this coin counts, since no search finds others.
     pub paid: u64,
     /// The parent's first coin at the main key.
-    pub first_coin: Option<CoinId>,
+    pub first_coin: Option<Input>,
 }
 
 impl Wallet {
@@ -80,7 +80,8 @@ impl Wallet {
         }
         let Some(invoice) = invoice else {
             // A refund spends the payment's first coin, if nothing else has.
-            if !offer.is_unspent {
+            let first_coin = offer.first_coin.unwrap_or(offer.coin);
+            if !matches!(self.client.coin(first_coin).await?, CoinState::Unspent(_)) {
                 self.catch_up().await?.require()?;
             }
             self.refuse_if_refunded(&offer, due).await?;
@@ -204,7 +205,7 @@ impl Wallet {
         let made = || parent.iter().flat_map(Payment::coins);
         let is_real = |coin: &Input| made().any(|it| it == *coin) || self.was_offered(*coin);
         let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
-        let first_coin = made().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let first_coin = made().find(|it| it.owner == self.owner());
         let paid = match &parent {
             Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
             _ => amount.get(),

@@ -52,7 +52,7 @@ impl Wallet {
     fn inputs_of_receipt(&self, invoice: &str, offer: &Offer) -> Vec<Input> {
         let trail = &self.holdings.trail;
         let mut inputs = Vec::from_iter(self.coins().contains(&offer.coin).then_some(offer.coin));
-        for preferred in [trail.first_coin(invoice), offer.first_coin] {
+        for preferred in [trail.first_coin(invoice), offer.first_coin.map(|it| it.coin)] {
             inputs.extend(trail.anchor(preferred).filter(|anchor| !inputs.contains(anchor)));
         }
         inputs

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use tollgate_payment::{Address, Amount, Expiry, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
-use super::{Wallet, WalletError};
+use super::{Wallet, WalletError, WalletEvent};
 use crate::index::refund_reference;
 use crate::present::id_at;
 use crate::{FoundPayment, PaymentState};
@@ -65,9 +65,18 @@ impl Wallet {
         Ok(!std::mem::take(&mut self.holdings.trail.ended_shards).is_empty())
     }
 
-    /// By the last search.
+    /// By the last search. The payment's other coins that were received use up what its refunds leave.
     pub(super) async fn refuse_if_refunded(&self, offer: &Offer, due: Amount) -> Result<(), WalletError> {
-        let left = self.left_of(offer.coin.coin.payment, offer.paid).await?;
+        let parent = offer.coin.coin.payment;
+        let received = self.history().iter().filter_map(|event| match event {
+            WalletEvent::Received { coin, invoice: None }
+                if (coin.coin.payment, coin.owner) == (parent, offer.coin.owner) =>
+            {
+                Some(coin.amount.get())
+            }
+            _ => None,
+        });
+        let left = self.left_of(parent, offer.paid).await?.saturating_sub(received.sum());
         if left < due.get() { Err(WalletError::Refunded { left, due }) } else { Ok(()) }
     }
 
