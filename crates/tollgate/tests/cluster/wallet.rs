@@ -8,6 +8,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tollgate_client::wallet::read_key;
+use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{Address, SecretKey};
 
@@ -277,4 +278,26 @@ async fn the_coins_of_invoice_keys_are_kept_received_and_spent() {
     assert_eq!(shop.run("balance")["balance"], "200");
     shop.pay(&bob.address("address"), 199);
     assert_eq!(shop.run("balance")["balance"], "1");
+}
+
+#[tokio::test]
+async fn a_wallet_that_cannot_search_pays_a_request() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let pay = format!(
+        "pay {} {}",
+        shop.address("address --invoice a --due 5"),
+        issue(&cluster, "blind --scope pay")
+    );
+    known_bug("wallet-needs-a-complete-search", "could not search the feed", || _ = bob.run(&pay));
+}
+
+#[tokio::test]
+async fn an_invoice_can_be_named_by_its_payers_key() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let name = bob.key().public();
+    let sale = bob.run(&format!("pay {} 1000 --reference {name}", shop.address("address")));
+    let receive = format!("receive {} --invoice {name}", told(&sale["coins"][0]));
+    known_bug("payment-that-looks-like-a-receipt", "no new payment", || _ = shop.run(&receive));
 }
