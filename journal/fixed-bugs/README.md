@@ -206,6 +206,7 @@
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
+- [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
 - [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
