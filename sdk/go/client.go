@@ -84,7 +84,7 @@ func (c *Client) hasPassed(ctx context.Context, expiryS int64) bool {
 	var id PaymentID
 	bigEndian.PutUint32(id[28:], uint32(expiryS))
 	status, _ := c.Status(ctx, id)
-	return status == Expired
+	return status == Expired || status == LostForGood
 }
 
 // Expiry adds a lifetime to this machine's clock or the node's, whichever is earlier. Five minutes suit most payments.

@@ -26,17 +26,17 @@ type expiryClock struct {
 	floor reading
 }
 
-// reading is another clock's time, which runs on with the monotonic clock. Its zero value stays at zero.
+// reading is another clock's time, which runs on with this machine's uptime. Its zero value stays at zero.
 type reading struct {
 	unixS int64
-	taken time.Time
+	taken time.Duration
 }
 
 func (r reading) nowS() int64 {
-	if r.taken.IsZero() {
+	if r == (reading{}) {
 		return 0
 	}
-	return r.unixS + int64(time.Since(r.taken).Seconds())
+	return r.unixS + int64((uptime() - r.taken).Seconds())
 }
 
 // now also tells one caller when to read a node's clock again.
@@ -58,7 +58,7 @@ func (c *expiryClock) now() (unixS int64, asksNode bool) {
 		return max(later, floor), asksNode
 	}
 	// Both clocks are behind the floor, so the ledger's time may have stood still.
-	c.floor = reading{c.passedS, time.Now()}
+	c.floor = reading{c.passedS, uptime()}
 	return max(earlier, c.passedS), asksNode
 }
 
@@ -66,7 +66,7 @@ func (c *expiryClock) now() (unixS int64, asksNode bool) {
 func (c *expiryClock) heardNode(unixS int64) (midpointS int64, isDisputed bool) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	c.node = reading{unixS, time.Now()}
+	c.node = reading{unixS, uptime()}
 	own := time.Now().Unix()
 	midpointS = (own + unixS) / 2
 	return midpointS, midpointS > max(min(own, unixS), c.floor.nowS())+clockToleranceS && midpointS <= math.MaxUint32
@@ -77,6 +77,6 @@ func (c *expiryClock) heardExpired(expiryS int64) {
 	defer c.lock.Unlock()
 	c.passedS = max(c.passedS, expiryS)
 	if expiryS > c.floor.nowS() {
-		c.floor = reading{expiryS, time.Now()}
+		c.floor = reading{expiryS, uptime()}
 	}
 }

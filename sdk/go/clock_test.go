@@ -52,3 +52,21 @@ func TestAFastClusterIsFollowedOnlyUntilItIsSetRight(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredLedgerDecidesBetweenTwoClocks(t *testing.T) {
+	node := nodeAhead(-600, 0)
+	node.tellsExpiries, node.isRestored = true, true
+	client := clientOf(t, node)
+	must(client.Ledger(t.Context()))
+	same(t, countsFrom(client, 0), true)
+}
+
+func TestALostPaymentShowsTheLedgersTimeUnlessItIsCovered(t *testing.T) {
+	node, covered := nodeAhead(600, 600), mintUntil(time.Now().Add(time.Hour))
+	node.tellsExpiries, node.isRestored, node.covered = true, true, covered.id
+	client := clientOf(t, node)
+	same(t, client.Submit(t.Context(), covered), reject("maybe_lost", ""))
+	same(t, countsFrom(client, 0), true)
+	same(t, client.Submit(t.Context(), mintUntil(client.Expiry(590*time.Second))), reject("maybe_lost", ""))
+	same(t, countsFrom(client, 600), true)
+}

@@ -20,6 +20,10 @@ type fakeNode struct {
 	perByte time.Duration
 	// Whether a look-up can say that a payment has expired.
 	tellsExpiries bool
+	// Whether it says "maybe_lost" in place of "expired".
+	isRestored bool
+	// A payment that is lost for good, whatever its expiry.
+	covered PaymentID
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -28,6 +32,10 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		status := NotFound
 		if n.tellsExpiries && must(strconv.ParseInt(id[56:], 16, 64)) < time.Now().Unix()+n.ledgerAhead.Load() {
 			status = Expired
+			if n.isRestored {
+				json.NewEncoder(w).Encode(object{"id": id, "status": MaybeLost, "for_good": true})
+				return
+			}
 		}
 		json.NewEncoder(w).Encode(object{"id": id, "status": status})
 		return
@@ -46,6 +54,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		outcome := object{"id": payment.id.String(), "status": "accepted"}
 		if payment.draft.Expiry.Unix() < time.Now().Unix()+n.ledgerAhead.Load() {
 			outcome["status"], outcome["error"] = "rejected", object{"code": "expired"}
+		}
+		if n.isRestored && outcome["status"] == "rejected" || payment.id == n.covered {
+			outcome["status"], outcome["error"] = "rejected", object{"code": "maybe_lost"}
 		}
 		outcomes = append(outcomes, outcome)
 	}

@@ -65,12 +65,27 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 		})
 	}
 	batches.Wait()
+	c.learnTime(ctx, payments, results)
+	return results
+}
+
+// learnTime tells the clock which expiries the ledger has passed.
+func (c *Client) learnTime(ctx context.Context, payments []*SignedPayment, results []error) {
+	var lostS int64
 	for i, err := range results {
-		if rejection, ok := errors.AsType[*RejectionError](err); ok && rejection.Code == "expired" {
-			c.clock.heardExpired(payments[i].draft.Expiry.Unix())
+		if rejection, ok := errors.AsType[*RejectionError](err); ok {
+			switch rejection.Code {
+			case "expired":
+				c.clock.heardExpired(payments[i].draft.Expiry.Unix())
+			case "maybe_lost":
+				lostS = max(lostS, payments[i].draft.Expiry.Unix())
+			}
 		}
 	}
-	return results
+	// A covered parent is lost for good before its expiry, so the rejection alone does not show the time.
+	if lostS != 0 && lostS > c.Expiry(0).Unix() && c.hasPassed(ctx, lostS) {
+		c.clock.heardExpired(lostS)
+	}
 }
 
 type openPayment struct {

@@ -50,7 +50,7 @@ export class Client {
     const options = { signal: signal ? AbortSignal.any([signal, late.signal]) : late.signal };
     const status = await this.status(expiry.toString(16).padStart(64, "0"), options).catch(() => undefined);
     clearTimeout(timer);
-    return status === "expired";
+    return status === "expired" || status === "lost_for_good";
   }
 
   /**
@@ -72,10 +72,14 @@ export class Client {
     if (!payments.every((it) => it instanceof SignedPayment)) throw new TypeError("sign every payment first");
     const expiries = payments.map(({ payment }) => payment.fields.expiry);
     const outcomes = await submitAll(this.#payments, payments, options);
-    outcomes.forEach((outcome, position) => {
-      if (outcome.status === "rejected" && outcome.error.code === "expired")
-        this.#clock.heardExpired(expiries[position]!);
-    });
+    let lost = 0;
+    for (const [position, outcome] of outcomes.entries()) {
+      if (outcome.status !== "rejected") continue;
+      if (outcome.error.code === "expired") this.#clock.heardExpired(expiries[position]!);
+      if (outcome.error.code === "maybe_lost") lost = Math.max(lost, expiries[position]!);
+    }
+    // A covered parent is lost for good before its expiry, so the rejection alone does not show the time.
+    if (lost && lost > this.expiry(0) && (await this.#hasPassed(lost, options))) this.#clock.heardExpired(lost);
     return outcomes;
   }
 

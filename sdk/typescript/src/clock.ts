@@ -1,9 +1,12 @@
+import os from "node:os";
+
 /** A clock counts as slow when it is this far behind the ledger. Good clocks differ by less. */
 const TOLERANCE_S = 10;
 /** While a clock is ignored, a node's is read again this often. */
 const NODE_READING_LIFE_S = 10;
 
-const monotonicS = (): number => performance.now() / 1000;
+/** Unlike `performance.now`, this runs on while the machine sleeps. */
+const monotonicS = (): number => os.uptime();
 
 /**
  * The time from which a payment's lifetime counts. Too early an expiry costs one rejection, and too late a one prolongs

@@ -20,15 +20,23 @@ interface FakeNode {
   perByteMs?: number;
   /** Whether a look-up can say that a payment has expired. */
   tellsExpiries?: boolean;
+  /** Whether it says `maybe_lost` in place of `expired`. */
+  isRestored?: boolean;
+  /** The ID of a payment that is lost for good, whatever its expiry. */
+  covered?: string;
 }
 
-function reply({ clockAheadS = 0, ledgerAheadS = 0, tellsExpiries }: FakeNode, path: string, body: string) {
+function reply(node: FakeNode, path: string, body: string) {
+  const { clockAheadS = 0, ledgerAheadS = 0, tellsExpiries, isRestored, covered } = node;
   const isExpired = (id: string) => parseInt(id.slice(56), 16) < nowS() + ledgerAheadS;
   const [, asked] = path.split("/v1/payments/");
+  if (asked && isRestored) return { id: asked, status: "maybe_lost", for_good: isExpired(asked) };
   if (asked) return { id: asked, status: tellsExpiries && isExpired(asked) ? "expired" : "not_found" };
   if (!body) return { ...ledger, time: nowS() + clockAheadS };
   const outcomes = (JSON.parse(body) as { payments: { encoded: string }[] }).payments.map(({ encoded }) => {
     const { id } = SignedPayment.decode(encoded);
+    if (id === covered || (isRestored && isExpired(id)))
+      return { id, status: "rejected", error: { code: "maybe_lost" } };
     return isExpired(id) ? { id, status: "rejected", error: { code: "expired" } } : { id, status: "accepted" };
   });
   return { outcomes };

@@ -16,6 +16,8 @@ from collections.abc import Callable
 _TOLERANCE_S = 10
 # While a node's clock is followed in place of this machine's, it is read again this often.
 _NODE_READING_LIFE_S = 10
+# If this machine's clock gains this much on the monotonic one, it has slept or been set. A node tells which.
+_JUMP_S = 1
 
 
 class Clock:
@@ -25,16 +27,26 @@ class Clock:
         self._read_node, self._has_passed = read_node, has_passed
         self._node: float | None = None
         self._node_read_at = -math.inf
+        self._own_at_reading = math.inf
+        self._lost = 0
         self._passed = 0
         self._floor = -math.inf
 
     def now(self) -> int:
+        lost, self._lost = self._lost, 0
+        if lost and lost > self._estimate() and self._has_passed(lost):
+            self.heard_expired(lost)
+        return self._estimate()
+
+    def _estimate(self) -> int:
+        own = time.time() - time.monotonic()
+        has_jumped = own > self._own_at_reading + _JUMP_S
         is_own_slow = time.time() + _TOLERANCE_S < self._floor + time.monotonic()
         is_node_old = time.monotonic() >= self._node_read_at + _NODE_READING_LIFE_S
-        if (node := self._node) is None or (is_own_slow and is_node_old):
+        if (node := self._node) is None or has_jumped or (is_own_slow and is_node_old):
             node = self._read_node() - time.monotonic()
             self._settle_dispute(time.time(), node + time.monotonic())
-            self._node, self._node_read_at = node, time.monotonic()
+            self._node, self._node_read_at, self._own_at_reading = node, time.monotonic(), own
         floor, clocks = self._floor + time.monotonic(), (time.time(), node + time.monotonic())
         if plausible := [it for it in clocks if it + _TOLERANCE_S >= floor]:
             return int(max(min(plausible), floor))
@@ -48,8 +60,12 @@ class Clock:
         if is_open and self._has_passed(midpoint):
             self.heard_expired(midpoint)
 
+    def heard_lost(self, expiry: int) -> None:
+        """A covered parent is lost for good before its expiry, so `now` asks whether the ledger has passed it."""
+        self._lost = max(self._lost, expiry)
+
     def heard_expired(self, expiry: int) -> None:
-        """The ledger's time is past `expiry`. The node's clock is read again, in case this machine has slept."""
+        """The ledger's time is past `expiry`. The node's clock is read again, in case it has been set."""
         self._passed = max(self._passed, expiry)
         self._floor = max(self._floor, expiry - time.monotonic())
         self._node = None

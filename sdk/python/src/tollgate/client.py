@@ -215,6 +215,7 @@ class Client:
                     self._clock.heard_expired(expiry)
                     raise SweepExpired(f"the link {window[0].id} expired") from expired
                 case MaybeLost() as lost:
+                    self._clock.heard_lost(expiry)
                     raise SweepExpired(f"the link {window[0].id} may have been lost in a restore") from lost
                 case Rejected(input=0) as rejected:
                     raise BadHead(f"{window[0].payment.inputs[0].id}: {rejected}") from rejected
@@ -277,6 +278,9 @@ class Client:
         except Expired:
             self._clock.heard_expired(payment.payment.expiry)
             raise
+        except MaybeLost:
+            self._clock.heard_lost(payment.payment.expiry)
+            raise
 
     def _submit_batch(
         self, payments: Sequence[SignedPayment], on_final: Settle = lambda *_: None
@@ -293,6 +297,8 @@ class Client:
                     final[i] = failed
                     if isinstance(failed, Expired):
                         self._clock.heard_expired(payments[i].payment.expiry)
+                    elif isinstance(failed, MaybeLost):
+                        self._clock.heard_lost(payments[i].payment.expiry)
                     on_final(i, failed)
             if len(final) < len(payments):
                 raise max((try_errors[i] for i in rest if i not in final), key=lambda it: it.pause_s)
@@ -322,7 +328,7 @@ class Client:
     def _has_passed(self, expiry: int) -> bool:
         """Asks about a made-up ID with this expiry. Without an answer, the first payment will show it."""
         with suppress(TollgateError):
-            return self.status(f"{expiry:064x}") == Status.EXPIRED
+            return self.status(f"{expiry:064x}") in (Status.EXPIRED, Status.MAYBE_LOST_FOR_GOOD)
         return False
 
     def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
