@@ -193,6 +193,7 @@
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
+- [After its machine slept, a client's payments expired](payments-expire-after-a-sleep.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
@@ -278,6 +279,7 @@
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
 - [A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice](silent-store-taken-for-empty.md)
+- [After a restore, one slow clock got every payment of an SDK rejected](slow-clock-after-a-restore.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)

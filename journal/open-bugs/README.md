@@ -39,6 +39,7 @@
 - [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
 - [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
 - [The upgrade from 657d967a goes wrong beside absent nodes](upgrade-beside-absent-nodes.md)
+- [After a restore, one slow clock gets every payment of a wallet rejected](wallet-follows-a-slow-clock.md)
 - [A wallet that cannot search the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
 - [A burst of wide sweeps takes a node past its memory limit](wide-sweeps-fill-memory.md)
