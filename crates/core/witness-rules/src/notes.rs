@@ -102,26 +102,40 @@ impl PlannedStores {
         Self(stores.iter().flat_map(|(StoreId(id), at)| [format!("#{id}"), format!("#{id} {at}")]).collect())
     }
 
+    /// Adds a first text that no other run has, for a later plan to [borrow](Self::pass_over).
+    pub fn with_handle(mut self, random: u64) -> Self {
+        self.0.insert(format!("!{random}"));
+        self
+    }
+
+    /// Makes a witness admit this plan beside an earlier one, by borrowing that one's first text. A third plan that borrows it too
+    /// must be shown this one before that. So this one gets a text that sorts earlier, since a witness shows the first rival.
+    pub fn pass_over(&mut self, earlier: &Self, random: u64) -> Option<()> {
+        let text = earlier.0.first()?;
+        self.0.extend([format!("!{text} {random}"), text.clone()]);
+        Some(())
+    }
+
     pub fn includes_one_of(&self, stores: &Stores) -> bool {
-        stores.iter().any(|(StoreId(id), at)| match self.locations_by_id().next() {
-            Some(_) => self.0.contains(&format!("#{id}")),
-            None => self.0.contains(at),
-        })
+        let own = self.stores();
+        stores.iter().any(|(StoreId(id), at)| own.contains_key(id.as_str()) || own.contains_key(at.as_str()))
     }
 
     /// What an operator calls the plan.
     pub fn name(&self) -> &str {
-        self.0.first().map_or("", |text| text.trim_start_matches('#'))
+        self.stores().into_keys().next().unwrap_or_default()
     }
 
-    fn locations_by_id(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter_map(|text| Some(text.strip_prefix('#')?.split_once(' ')?.1))
+    /// Each location by its store's ID, or by itself in a plan that has no IDs.
+    fn stores(&self) -> BTreeMap<&str, &str> {
+        let by_id =
+            BTreeMap::from_iter(self.0.iter().filter_map(|text| text.strip_prefix('#')?.split_once(' ')));
+        if by_id.is_empty() { self.0.iter().map(|at| (at.as_str(), at.as_str())).collect() } else { by_id }
     }
 }
 
 impl fmt::Display for PlannedStores {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let plain = self.0.iter().map(String::as_str).filter(|text| !text.starts_with('#'));
-        Vec::from_iter(BTreeSet::from_iter(self.locations_by_id().chain(plain))).join(" and ").fmt(f)
+        Vec::from_iter(self.stores().into_values()).join(" and ").fmt(f)
     }
 }

@@ -143,15 +143,16 @@ impl<'a> Succession<'a> {
     async fn announce(&self) -> Result<()> {
         let Some((authority, _)) = &self.admin.witnesses else { return Ok(()) };
         for address in self.testimony.addresses() {
-            let PlannedStores(mut own) = PlannedStores::of(&self.notes.visited);
+            let mut own = PlannedStores::of(&self.notes.visited).with_handle(rand::random());
             let silent = || format!("the witness at {address} no longer answers");
-            // A witness compares only texts. Each turn makes these meet one more of its earlier plans.
-            while let Some(earlier) =
-                admit_restore(authority, self.cluster, address, own.clone()).await.with_context(silent)?
+            // Each turn deals with one more of the witness's earlier plans.
+            while let Some(earlier) = admit_restore(authority, self.cluster, address, own.0.clone())
+                .await
+                .with_context(silent)?
+                .map(PlannedStores)
             {
-                let text = earlier.first().cloned().context("a witness shows a plan without stores")?;
-                self.check_earlier(&PlannedStores(earlier))?;
-                own.insert(text);
+                self.check_earlier(&earlier)?;
+                own.pass_over(&earlier, rand::random()).context("a witness shows a plan without stores")?;
             }
         }
         Ok(())

@@ -191,3 +191,18 @@ fn replicas_that_another_history_has_removed_keep_their_entries() {
         assert!(is_kept, "both copies of x are deleted")
     });
 }
+
+#[test]
+fn an_abandonment_that_is_long_over_bars_no_rebuild() {
+    let mut cluster = commit_without_two_witnesses();
+    cluster.heal();
+    cluster.empty_witness('3');
+    cluster.commit("y");
+    cluster.run(2.0);
+    cluster.kill("ab");
+    cluster.rebuild("ab");
+    let is_rebuilt = cluster.reaches(10.0, |cluster| has_voters(cluster, 'c', SHARD, "c"));
+    tollgate_known_bug::known_bug("abandoning-needs-more-steps", "not rebuilt", || {
+        assert!(is_rebuilt, "it is not rebuilt")
+    });
+}

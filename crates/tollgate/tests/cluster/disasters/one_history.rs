@@ -269,6 +269,45 @@ async fn a_plan_that_only_the_witnesses_copies_show_bars_another_until_it_is_giv
 }
 
 #[tokio::test]
+async fn giving_up_a_plan_hides_no_later_one() {
+    let (mut old, _) = settled(1).await;
+    old.local.cut_power();
+    let folder = old.local.dir().to_owned();
+    copy_folder(&old.local.archive_dir(), &folder.join("backup"));
+    (0..3).for_each(|number| old.local.witness_mut(number).start().unwrap());
+    eventually("the first plan", async || try_plan(&folder, "--retire --archive archive").ok()).await;
+    let refusal = try_plan(&folder, "--retire --archive archive-mirror").unwrap_err();
+    let first = refusal.split_whitespace().skip_while(|word| *word != "--give-up-plan").nth(1).unwrap();
+    let flags = format!("--retire --nothing-else-survives --give-up-plan {first} --archive");
+    for _ in ["the second plan", "and again"] {
+        Plan::make(&folder, &format!("{flags} archive-mirror"));
+    }
+    for store in ["backup", "archive"] {
+        assert_says(
+            try_plan(&folder, &format!("{flags} {store}")).unwrap_err(),
+            "archive-mirror, and may have founded",
+        );
+    }
+}
+
+#[tokio::test]
+async fn shards_go_on_once_witnesses_are_abandoned_beside_a_lost_store() {
+    let (mut cluster, coins) = settled(1).await;
+    kill_two_witnesses(&mut cluster);
+    let [_, lost] = cluster.local.archive_dirs();
+    fs::remove_file(lost.join("archive.json")).unwrap();
+    abandon(&cluster, "--nothing-else-survives").await.unwrap();
+    let payment = cluster.spend(&coins[..1]);
+    let answer = cluster.via(0).with_deadline(std::time::Duration::from_secs(5)).submit(&payment).await;
+    tollgate_known_bug::known_bug("abandoning-needs-more-steps", "nothing commits", || {
+        assert!(answer.is_ok(), "nothing commits")
+    });
+    let words = format!("give-up-store {} --no-disk-went-back", lost.display());
+    eventually("the store to be given up", async || run(&cluster, &words).await.ok()).await;
+    cluster.assert_spendable(&coins[1..]).await;
+}
+
+#[tokio::test]
 async fn a_plan_with_neither_witnesses_nor_every_store_needs_the_word_that_nothing_else_survives() {
     let (mut old, coins) = settled(1).await;
     old.local.cut_power();
