@@ -89,6 +89,7 @@
 - [The holders of a move that had been given up came back and served](given-up-history-serves.md)
 - [A payment that was given up can come back if the archive has no trace of that restore](given-up-payment-leaves-no-trace.md)
 - [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
+- [`--give-up-plan` also hid the later plan that had founded a cluster](given-up-plan-hides-a-later-one.md)
 - [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [A leader without the archive kept choosing a successor whose disk hung](handover-to-a-hung-disk.md)
 - [A handover early in a replay undid acked payments](handover-undoes-acked-payments.md)

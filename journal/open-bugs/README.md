@@ -2,6 +2,7 @@
 
 - [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
 - [With one replica, a muster asks nobody](a-muster-of-nobody.md)
+- [An abandonment needs further steps that it does not name](abandoning-needs-more-steps.md)
 - [Some alarms and probes mislead](alarms-and-probes-mislead.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
