@@ -40,6 +40,9 @@ impl<'a> Recent<'a> {
             let segment = self.soundly(|it| it.read_segment(&name)).await?;
             Ok(segment.into_iter().flat_map(|it| it.payments).filter(|it| it.timestamp > time).collect())
         };
+        // The search ends before the reads begin. If it were paused for them, it would keep the store's calls that they wait for.
+        let names =
+            names.try_flatten_stream().try_collect::<Vec<_>>().map_ok(|all| stream::iter(all).map(Ok));
         names.try_flatten_stream().map_ok(read).try_buffer_unordered(SEGMENTS_AT_ONCE).boxed()
     }
 

@@ -8,6 +8,7 @@ mod ids;
 mod listings;
 mod mirrors;
 mod programs;
+mod recent;
 mod rotten_files;
 mod scrub;
 mod slow_stores;
