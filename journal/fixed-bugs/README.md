@@ -29,6 +29,7 @@
 - [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
 - [Each query of a coin scanned all of its shard's claims](coin-reads-scan-claims.md)
+- [After the witnesses restarted, a node's shards waited for each other's reads](cold-start-waited-for-itself.md)
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](complete-copies.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
