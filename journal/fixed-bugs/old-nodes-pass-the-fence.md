@@ -23,7 +23,9 @@ The reader goes by the sizes of entries. An entry of an election or of the time 
 
 A second fence in the old cluster's own state would have been simpler, but that release refuses `max_lifetime_s = 0`.
 
-The rule was argued, and not modelled. It trusts that the disks which report are the nodes' newest.
+The rule was argued, and not modelled. A second reader (a model) found three holes, which are closed but have no tests: a backup from before the proof could report for its node, an unmounted store looked like a withdrawn proof, and a move past the fence changed the voters.
+The tester of the fix (a model) then spent 20 coins twice, with copies of the nodes' folders that were made beside `admin` after the proof. The command now reports only for data that lies where its node ran, and refuses whenever it sees an ack.
+It still trusts that a disk which reaches the proof is its node's newest.
 
 ## The script again
 

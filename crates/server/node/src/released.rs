@@ -12,6 +12,7 @@ use tollgate_payment::Ledger;
 use tollgate_storage::{FailureKind, small_file::Pair};
 use tollgate_topology::NodeId;
 
+pub use crate::place::Place;
 pub(crate) use log::Log;
 
 const VERSION: u32 = 11;
@@ -48,6 +49,11 @@ impl Identity {
     pub(crate) fn read(data_dir: &Path) -> Result<Option<Self>> {
         read(&data_dir.join("identity"))
     }
+}
+
+/// Whether the data lies where its node last ran, and so is no copy.
+pub fn is_in_place(data_dir: &Path) -> Result<bool> {
+    Ok(read(&data_dir.join("place"))? == Some(Place::of(data_dir)?))
 }
 
 impl View {

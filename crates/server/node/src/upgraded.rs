@@ -101,6 +101,9 @@ async fn follow_proof(config: &NodeConfig, ledger: LedgerId, left: &mut Option<u
     }
     let Some(ends) = Finding::ask_all(stores.iter().map(|it| it.read(UpgradeNote::Ends))).await.known()?
     else {
+        for files in &stores {
+            ensure!(files.has_marks().await?, "a store is empty, so it may not be mounted");
+        }
         return come_back(&config.data_dir);
     };
     let ends: LogEnds = borsh::from_slice(&ends)?;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use tokio::time::sleep;
 use tollgate_archive::UpgradeNote;
+use tollgate_node::released::is_in_place;
 use tollgate_node::upgraded::{Departure, LogEnds, StoppedNode, come_back};
 use tollgate_topology::NodeId;
 
@@ -19,13 +20,14 @@ impl Upgrade {
         let ends = self.publish_ends(proof).await?;
         let (mut departures, mut said) = (Departures::new(), String::new());
         let mut local = self.old.data_dirs.clone();
+        local.retain(|it| is_in_place(it).unwrap_or(false));
         loop {
             let (running, has_records) = self.old.running(&proof.running).await?;
             local = self.leave_for(local, &ends).await?;
             self.read_departures(&ends, &mut departures).await?;
             let awaited = awaited(&ends, &departures);
-            let is_doubted = has_records || departures.values().any(|it| *it == Departure::MayHavePayments);
-            if is_doubted && !awaited.is_empty() {
+            let is_doubted = departures.values().any(|it| *it == Departure::MayHavePayments);
+            if has_records || (is_doubted && !awaited.is_empty()) {
                 self.withdraw_proof().await?;
                 bail!("a node may have taken a payment since the proof: {GO_BACK}");
             }
@@ -88,11 +90,15 @@ impl Upgrade {
     async fn leave_for(&self, data_dirs: Vec<PathBuf>, ends: &LogEnds) -> Result<Vec<PathBuf>> {
         let mut in_use = Vec::new();
         for data_dir in data_dirs {
-            match StoppedNode::open(&data_dir) {
-                Ok(Some(node)) if node.reaches(ends) => node.leave(ends, &self.files).await?,
-                Ok(Some(_)) => {}
-                Ok(None) => in_use.push(data_dir),
-                Err(error) => eprintln!("Going on without a node: {error:#}."),
+            let left = match StoppedNode::open(&data_dir).transpose() {
+                Some(node) => async { node?.leave(ends, &self.files).await }.await,
+                None => {
+                    in_use.push(data_dir);
+                    continue;
+                }
+            };
+            if let Err(error) = left {
+                eprintln!("Going on without a node: {error:#}.");
             }
         }
         Ok(in_use)

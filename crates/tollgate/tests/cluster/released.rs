@@ -16,9 +16,11 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{Addresses, LocalCluster, Spec};
+use tollgate_node::released::Place;
 use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, Expiry, Input, RejectReason, SecretKey, Verdict,
 };
+use tollgate_storage::small_file::Pair;
 use tollgate_topology::FORMAT;
 
 use crate::support::{PATIENCE, eventually, to};
@@ -69,6 +71,16 @@ impl Released {
         let mut local = LocalCluster::open(folder.path()).unwrap().unwrap();
         local.upgrade_to(env!("CARGO_BIN_EXE_tollgate").into());
         Self { local, made_at, _folder: folder, _turn: turn }
+    }
+
+    /// The fenced cluster of 657d967a, as if that release's `node move-disk` had bound each node's data to its new folder.
+    async fn fenced() -> Self {
+        let old = Self::unpack("657d967a-fenced").await;
+        for data_dir in old.local.nodes().iter().map(|node| node.data_dir()) {
+            let place = borsh::to_vec(&Place::of(&data_dir).unwrap()).unwrap();
+            Pair::at(data_dir.join("place")).save(11, &place).unwrap();
+        }
+        old
     }
 
     fn command(&self, words: &str) -> Command {
@@ -160,7 +172,7 @@ async fn a_crashed_cluster_of_657d967a_is_left_as_it_is_with_the_advice_to_start
 
 #[tokio::test]
 async fn only_an_upgrade_without_a_proof_can_be_cancelled() {
-    let (old, cancel) = (Released::unpack("657d967a-fenced").await, format!("{UPGRADE} --cancel"));
+    let (old, cancel) = (Released::fenced().await, format!("{UPGRADE} --cancel"));
     let has_fence = || {
         let list = succeed(Command::new("find").arg(old.local.dir()).args(["-path", "*/marks/n?/*"]));
         assert!(list.lines().count() >= 6, "each node has marks in each store");
@@ -177,8 +189,10 @@ async fn only_an_upgrade_without_a_proof_can_be_cancelled() {
 
 #[tokio::test]
 async fn an_upgrade_waits_for_silent_nodes_until_they_have_left() {
-    let old = Released::unpack("657d967a-fenced").await;
+    let old = Released::fenced().await;
     let (here, elsewhere) = (old.local.node(2).data_dir(), old.local.dir().join("elsewhere"));
+    // A backup beside `admin` must not report for the node.
+    succeed(Command::new("cp").current_dir(old.local.dir()).args(["-a", "node-3", "backup"]));
     fs::rename(here, &elsewhere).unwrap();
     let spawn = |words: &str| {
         tokio::process::Command::from(old.command(words))
@@ -200,7 +214,7 @@ async fn an_upgrade_waits_for_silent_nodes_until_they_have_left() {
 /// The release writes no marks while it reaches no store. Without them, the logs' last payments lie beyond the proof.
 #[tokio::test]
 async fn an_upgrade_is_refused_and_can_be_cancelled_if_the_logs_have_payments_beyond_its_proof() {
-    let old = Released::unpack("657d967a-fenced").await;
+    let old = Released::fenced().await;
     for store in old.local.archive_dirs() {
         fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
     }
@@ -213,7 +227,7 @@ async fn an_upgrade_is_refused_and_can_be_cancelled_if_the_logs_have_payments_be
 
 #[tokio::test]
 async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
-    let mut old = Released::unpack("657d967a-fenced").await;
+    let mut old = Released::fenced().await;
     let certificates = checksums(&old, "*/*.pem */*.key node-?/node.toml");
     old.local.node_mut(0).start().unwrap();
     let waits = async || old.local.node(0).log_tail(5).contains("waits for `tollgate upgrade`").then_some(());

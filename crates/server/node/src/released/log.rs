@@ -14,6 +14,8 @@ use tollgate_topology::GroupId;
 
 /// A payment has at least an owner and a signature, and the log adds 16 bytes to an entry.
 const SMALLEST_PAYMENT_BYTES: u64 = 32 + 64 + 16;
+/// Only an entry that changes the members begins with its type. It counts as a payment, since other voters may then accept one.
+const TYPE_TAG: u8 = 1 << 3;
 const HEADER_BYTES: usize = 16;
 /// A copy of one of the last two writes, which a power cut may have kept from the log itself. Each sector ends in a stamp.
 const COPIES: [&str; 2] = ["last-write-0", "last-write-1"];
@@ -71,13 +73,13 @@ impl Log {
             let record = bytes.get(record_at..length).filter(|_| record_at >= HEADER_BYTES);
             let is_sound = record.and_then(<[u8]>::split_last_chunk).is_some_and(|(record, checksum)| {
                 crc32fast::hash(record) ^ u32::from_le_bytes(*checksum) == file as u32
-                    && self.read_record(record).is_some()
+                    && self.read_record(record, &bytes[HEADER_BYTES..record_at]).is_some()
             });
             bytes = &bytes[if is_sound { length } else { 1 }..];
         }
     }
 
-    fn read_record(&mut self, mut record: &[u8]) -> Option<()> {
+    fn read_record(&mut self, mut record: &[u8], entries: &[u8]) -> Option<()> {
         const ENTRIES: u64 = 1;
         const COMMAND: u64 = 2;
         const VALUE: u64 = 3;
@@ -92,7 +94,9 @@ impl Log {
                     for index in first..first + count {
                         let (end, size) =
                             (take_number(rest)?, self.sizes.entry((region, index)).or_default());
-                        (*size, offset) = (end.checked_sub(offset)?.max(*size), end);
+                        let is_move = entries.get(offset as usize) == Some(&TYPE_TAG);
+                        *size = if is_move { u64::MAX } else { end.checked_sub(offset)?.max(*size) };
+                        offset = end;
                     }
                 }
                 [_, COMMAND, COMPACT] => _ = take_number(rest)?,

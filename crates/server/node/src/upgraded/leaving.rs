@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_archive::{UpgradeFiles, UpgradeNote};
@@ -67,12 +67,14 @@ impl StoppedNode {
         open().with_context(|| format!("cannot read the log in {}", data_dir.display()))
     }
 
-    /// False for a copy that was made well before the proof, which cannot speak for its node.
-    pub fn reaches(&self, ends: &LogEnds) -> bool {
-        self.log.shards().any(|shard| Some(&self.log.last_index(shard)) >= ends.indexes.get(&shard.to_bits()))
-    }
-
+    /// Fails for a disk from well before the proof. It may be a backup, which cannot speak for its node.
     pub async fn leave(self, ends: &LogEnds, stores: &[UpgradeFiles]) -> Result<()> {
+        let reaches = |shard| Some(&self.log.last_index(shard)) >= ends.indexes.get(&shard.to_bits());
+        ensure!(
+            self.log.shards().next().is_none() || self.log.shards().any(reaches),
+            "the log of {} ends before the proof, so other nodes must report",
+            self.node
+        );
         self.format.save(LEFT_FORMAT, &[])?;
         let has_more = self.log.shards().any(|shard| {
             self.log.may_have_payment_after(shard, ends.indexes.get(&shard.to_bits()).copied().unwrap_or(0))
