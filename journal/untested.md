@@ -12,6 +12,8 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A clone of a store that keeps inodes and times passes for the original. | [entry](fixed-bugs/complete-copies.md) |
 | A bit that flips in memory after a payment's check is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
+| In a salvage without witnesses, a disk that has not applied a split casts no vote for the new shard, so an ack can be `maybe_lost` though most disks are there. | `restore/src/election.rs` |
+| An old node that wakes can still break an epoch that 1.0.0 ended. | [the changelog](../CHANGELOG.md) |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security
@@ -32,6 +34,8 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A voter with the longest log that reaches no witness binds a restarted partner. | [entry](decisions/breaking-witnesses.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
+| A stray file among a node's own stops it at every start, with "the disk failed". | |
+| The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
 | A node on an empty disk refuses to start if one store is damaged. | [manual](../docs/deployment.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |

@@ -1,5 +1,6 @@
 //! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
+use tollgate_known_bug::known_bug;
 use tollgate_sim::{Scenario, run_all};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
@@ -137,4 +138,21 @@ fn a_seed_replays_exactly() {
         assert_eq!(Scenario::Storm.run(seed), elsewhere.join().unwrap());
     }
     assert_ne!(Scenario::Storm.run(0).fingerprint, Scenario::Storm.run(1).fingerprint);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_the_promises() {
+    let failures = |seeds: &[u64]| {
+        let run = |&seed: &u64| run_all(seed..seed + 1, 1, |seed| Scenario::Storm.run(seed)).failures;
+        Vec::from_iter(seeds.iter().flat_map(run))
+    };
+    let cases: [(&[u64], _); 4] = [
+        (&[70047597], "has lost a marked entry"),
+        (&[70007169, 70036406, 70042391], "after 10s with both majorities"),
+        (&[70036199], "clients wait"),
+        (&[70042868, 70062326], "there has been no Move"),
+    ];
+    for (seeds, symptom) in cases {
+        known_bug("seeds-that-fail", symptom, || assert_eq!(failures(seeds), []));
+    }
 }

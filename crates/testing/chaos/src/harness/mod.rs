@@ -261,7 +261,8 @@ impl Harness {
         let failed = window.unanswered() + window.latencies.slower_than(deadline);
         self.report.figure("failed_payments", failed as f64);
         if failed > 0 {
-            self.fail(Promise::Scenario, format_args!("{failed} payments took longer than {deadline:?}"));
+            let what = format!("{failed} payments expired or took longer than {deadline:?}");
+            self.fail(Promise::Scenario, format_args!("{what}; {} expired", tally.expired));
         }
     }
 

@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashSet;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 use thiserror::Error;
-use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, PaymentId, Signature};
+use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PaymentId, Signature};
 
 use super::owner_coins::OwnerCoins;
 use super::signer::Signer;
@@ -81,8 +81,6 @@ pub(super) struct PaymentGenerator {
     expiry: Expiry,
     turns: u64,
     drawn: Drawn,
-    /// For each payment that was signed again, the one that took its place.
-    successors: HashMap<PaymentId, PaymentId>,
     /// Payments lie end to end in large blocks, so that the sender reads memory in order, and seldom frees any.
     block: BytesMut,
 }
@@ -113,7 +111,6 @@ impl PaymentGenerator {
             expiry: Expiry::MAX,
             turns: 0,
             drawn: Drawn::default(),
-            successors: HashMap::new(),
             block: BytesMut::new(),
         }
     }
@@ -159,26 +156,6 @@ impl PaymentGenerator {
     /// Takes back the inputs of a payment that expired. Spending them again also shows that they were released.
     pub fn take_back(&mut self, expired: &Payment) {
         expired.inputs().for_each(|input| self.owner_coins.put(self.stock.coin_of(input)));
-    }
-
-    /// The same payment with a later expiry. Where a parent was signed again too, it spends that one's coin.
-    pub fn sign_again(&mut self, expired: &Payment, expiry: Expiry) -> PlannedPayment {
-        let current = |mut input: Input| {
-            while let Some(&successor) = self.successors.get(&input.coin.payment) {
-                input.coin.payment = successor;
-            }
-            input
-        };
-        let coins = CoinList::from_iter(expired.inputs().map(|input| self.stock.coin_of(input)));
-        let draft = Draft {
-            placement: expired.placement(),
-            nonce: expired.nonce(),
-            expiry: expiry.max(Expiry(expired.expiry().0 + 1)),
-            ..Draft::repeatable_transfer(expired.inputs().map(current).collect(), expired.outputs().collect())
-        };
-        let payment = self.sign(&draft.encode().expect("it was valid before"), &owners_of(&coins));
-        self.successors.insert(expired.id(), payment.id());
-        PlannedPayment { payment, rival: None, forgery: None, drawn: Drawn::default() }
     }
 
     /// Undoes the latest turns, which were never sent.

@@ -35,7 +35,7 @@ impl Supply {
         Ok(())
     }
 
-    /// The next turn. It spends no output of a payment in `expired`, each of which must have been taken back or signed again.
+    /// The next turn. It spends no output of a payment in `expired`, each of which must have been taken back.
     pub fn next_turn(
         &mut self,
         expiry: Expiry,
@@ -48,12 +48,6 @@ impl Supply {
     pub fn take_back(&mut self, expired: &Payment) {
         self.drop_ahead();
         self.generator.take_back(expired);
-    }
-
-    /// The payment that takes the place of one that expired.
-    pub fn sign_again(&mut self, expired: &Payment, expiry: Expiry) -> PlannedPayment {
-        self.drop_ahead();
-        self.generator.sign_again(expired, expiry)
     }
 
     /// The coins that are left if every payment that was handed out is decided.

@@ -35,7 +35,7 @@ pub(super) struct LoadTracker {
     undecided: HashMap<PaymentId, Undecided>,
     /// The payments that expired, and their descendants, which can never be accepted either.
     expired: HashSet<PaymentId>,
-    newly_expired: Vec<(Instant, Payment)>,
+    newly_expired: Vec<Payment>,
     trusts_clocks: bool,
     /// The payments without a rival that were planned in the last second.
     recent: VecDeque<(Instant, PaymentId)>,
@@ -104,10 +104,8 @@ impl LoadTracker {
         &self.expired
     }
 
-    /// The payments that have been added to [`LoadTracker::expired`] since the last call, each with its planned time.
-    /// Parents come first.
-    pub fn take_newly_expired(&mut self) -> Vec<(Instant, Payment)> {
-        self.newly_expired.sort_by_key(|(planned, _)| *planned);
+    /// The payments that have been added to [`LoadTracker::expired`] since the last call.
+    pub fn take_newly_expired(&mut self) -> Vec<Payment> {
         std::mem::take(&mut self.newly_expired)
     }
 
@@ -355,7 +353,7 @@ impl LoadTracker {
             doomed.extend(undecided.children);
             self.expired.insert(id);
             let signed = SignedPayment::decode(undecided.submission).expect("we encoded it");
-            self.newly_expired.push((undecided.planned, signed.into_payment()));
+            self.newly_expired.push(signed.into_payment());
         }
     }
 }
