@@ -33,7 +33,10 @@ impl TestCluster {
 }
 
 async fn after_a_power_cut() -> (TestCluster, Vec<Input>) {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cut_the_power_of(TestCluster::start_as(spec(&[])).await).await
+}
+
+async fn cut_the_power_of(mut cluster: TestCluster) -> (TestCluster, Vec<Input>) {
     let coins = cluster.coins(24).await;
     cluster.wait_until_stores_are_known().await;
     cluster.wait_until_marks_are_copied().await;
@@ -79,7 +82,7 @@ async fn shards_wait_for_a_store_that_only_the_nodes_lack_until_it_is_back() {
 
 #[tokio::test]
 async fn a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_replaced() {
-    let (mut cluster, coins) = after_a_power_cut().await;
+    let (mut cluster, coins) = cut_the_power_of(TestCluster::start().await).await;
     let [lost, kept] = cluster.local.archive_dirs();
     fs::remove_dir_all(&lost).unwrap();
     let give_up = |cluster: &TestCluster, store: &Path, word| {
