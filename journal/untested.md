@@ -14,6 +14,9 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
 | In a salvage without witnesses, a disk that has not applied a split casts no vote for the new shard, so an ack can be `maybe_lost` though most disks are there. | `restore/src/election.rs` |
 | An old node that wakes can still break an epoch that 1.0.0 ended. | [the changelog](../CHANGELOG.md) |
+| The index's pages of `coins` do not share one moment, and `history` on an index that began `--from-export` begins there without a word. | [manual](../docs/balances.md) |
+| A change to a webhook that is sent without a `revision` can arrive late, and undo a newer one. | [manual](../docs/balances.md) |
+| `archive-checked` has no checksum, so damage that leaves it well formed could admit a fork. | `archiver/src/known_stores.rs` |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security
@@ -36,6 +39,7 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
 | A stray file among a node's own stops it at every start, with "the disk failed". | |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
+| A database of the index that falls silent stalls the others once, for 10 s. | [manual](../docs/balances.md) |
 | No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
 | A node on an empty disk refuses to start if one store is damaged. | [manual](../docs/deployment.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |

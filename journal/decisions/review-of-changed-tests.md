@@ -38,3 +38,7 @@ A reader who wrote none of the changes (a model) compared 9b92fcfe with 9506ce4b
 | Leaving | **The voters are those of the proof.** Past the fence, C can be replaced by D, and A and D can ack. The move's entries are small, so B and C say `NothingMore`. D's note is not even read unless it votes elsewhere. | Treat an entry of a move as a payment, and read every node's note. |
 | Election | **A split in doubt takes away a vote.** B has the split's entry, but no stored replica of the new shard, on which A and C ack. B's whole log then ends with the lower range, and its new shard has no `replica`. With A and B salvaged, the ack stays `unproved`, though the manual says that most disks lose none. | Let the source's replica vote for a new shard that the disk has never stored. |
 | Election | None was found in the order of logs, in joint memberships, or between twins. | |
+
+## What came of it
+
+`old-ledger` is [as it was](old-ledger-when-starved.md). The test of a full disk asks once, and the test of a lost store has the default settings. The upgrade's three holes are closed. The hole in the election of salvaged disks is [listed](../untested.md).

@@ -64,7 +64,7 @@ impl SalvagedDisk {
 
 impl OldEpoch {
     /// Reads the `data_dir` of `node`, and stores what it finds in every store. It stores nothing if it refuses the disk. Without
-    /// `marks`, what the disk does not know to be committed is stored apart, for [the plan to judge](crate::election).
+    /// `marks`, what the disk does not know to be committed is stored apart, for the plan to judge.
     pub async fn salvage(
         &self,
         (genesis, node): (&Genesis, NodeId),
