@@ -17,6 +17,8 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | The index's pages of `coins` do not share one moment, and `history` on an index that began `--from-export` begins there without a word. | [manual](../docs/balances.md) |
 | A change to a webhook that is sent without a `revision` can arrive late, and undo a newer one. | [manual](../docs/balances.md) |
 | `archive-checked` has no checksum, so damage that leaves it well formed could admit a fork. | `archiver/src/known_stores.rs` |
+| If `move-archive` cannot reach the old stores, cut-off nodes that hold most of the directory can still archive into them. | [manual](../docs/deployment.md) |
+| A long-lived Rust client's payments can expire after its machine has slept. | `client/src/clock.rs` |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security
