@@ -88,6 +88,7 @@
 - [Splitting the node into parts](node-parts.md)
 - [Notes in the stores keep a ledger to one history](notes-in-the-stores.md)
 - [Offers: three hops in place of four](offers.md)
+- [Why `old-ledger` fails on a starved machine](old-ledger-when-starved.md)
 - [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
 - [Six nodes on one machine](one-machine.md)
 - [One way to commit: with witnesses](one-way.md)
@@ -109,6 +110,7 @@
 - [The restore: one way back from a disaster](restore.md)
 - [A node that recovers from retries by itself](retry-storms.md)
 - [A map that remembers a term from before a restore](reused-terms.md)
+- [A second reading of the changed tests, and of two safety rules](review-of-changed-tests.md)
 - [An independent review of the fault tests that were removed or changed](review-of-successors.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [Explaining an incident without the directory](roll-call.md)

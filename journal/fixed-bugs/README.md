@@ -55,7 +55,6 @@
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
-- [`old-ledger` counted an expired payment as unanswered for 30 s](expired-counted-as-unanswered.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)

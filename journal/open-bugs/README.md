@@ -35,6 +35,7 @@
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [A restore misses a rotation of which no trace is left](rotation-without-a-trace.md)
+- [About one run of the simulator in 10,000 fails](seeds-that-fail.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
