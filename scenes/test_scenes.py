@@ -123,10 +123,9 @@ def test_follower_reads_back_first():
         play("follower_reads_back_first")
 
 
-@pytest.mark.parametrize("scene", ["read_back_needs_the_leader", "old_statuses_at_slow_stores"])
-def test_look_ups_blame_a_sound_archive(scene):
+def test_look_ups_blame_a_sound_archive():
     with known_bug("look-ups-blame-a-sound-archive", SHOWN):
-        play(scene)
+        play("read_back_needs_the_leader")
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,7 @@
 - [The console's charts](console-charts.md)
 - [Starting from a secret and an empty volume](containers.md)
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)
+- [What the fixes since 1.0.0 cost the main job](cost-of-the-fixes-after-the-release.md)
 - [What keeping every payment costs](costs.md)
 - [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
 - [Damaged logs and torn writes](damaged-logs.md)

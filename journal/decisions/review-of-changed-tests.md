@@ -42,3 +42,5 @@ A reader who wrote none of the changes (a model) compared 9b92fcfe with 9506ce4b
 ## What came of it
 
 `old-ledger` is [as it was](old-ledger-when-starved.md). The test of a full disk asks once, and the test of a lost store has the default settings. The upgrade's three holes are closed. The hole in the election of salvaged disks is [listed](../untested.md).
+
+Another reader (a model) went on to 3104cdc5. It found the later changes as strict, but `with_no_archive_and_no_disk_…` still weaker than at 9b92fcfe: its payments may be asked for again for 30 s, and its alarm may take a while to say "missing".
