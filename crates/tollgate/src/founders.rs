@@ -99,7 +99,7 @@ impl Founders {
         for (mut witness, disk) in self.witnesses.iter().cloned().zip(&genesis.witness_disks) {
             witness.config.witness = Some(cluster);
             witness.settings.insert("witness".into(), Value::try_from(cluster)?);
-            tollgate_witness::create_disk(&write(&witness)?, cluster, &witness.name, disk.0)?;
+            tollgate_witness::create_disk(&write(&witness)?, cluster, &witness.name, disk.0, genesis.format)?;
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// The newest format of this build, with which it founds a cluster. The archive and payments have versions of their own.
 ///
 /// Once a release has this format, no type in it may change. CONTRIBUTING.md says how to begin the next.
-pub const FORMAT: u16 = 25;
+pub const FORMAT: u16 = 26;
 
 /// The formats that a build, or a process, can work in. Both ends count.
 #[derive(
@@ -26,7 +26,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Self = Self { oldest: FORMAT, newest: FORMAT };
+    pub const OF_THIS_BUILD: Self = Self { oldest: FORMAT - 1, newest: FORMAT };
 
     pub fn contains(self, format: u16) -> bool {
         (self.oldest..=self.newest).contains(&format)
@@ -60,6 +60,11 @@ pub struct ClusterFormat {
 impl ClusterFormat {
     pub const fn at(format: u16) -> Self {
         Self { in_use: format, required: format }
+    }
+
+    /// Whether what `format` has added may be sent, and so logged. Once that is true, it stays so.
+    pub const fn uses(self, format: u16) -> bool {
+        self.in_use >= format
     }
 
     /// Adds a step, which may be late or repeated.

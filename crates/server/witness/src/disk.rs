@@ -33,11 +33,11 @@ pub(crate) struct Disk {
     _lock: File,
 }
 
-/// Creates the first disk of the witness called `name`. Its ID must be random.
-pub fn create_disk(data_dir: &Path, cluster: ClusterId, name: &str, disk: u64) -> Result<()> {
+/// Creates a disk for the witness called `name`, which only builds with `format` can open. Its ID must be random.
+pub fn create_disk(data_dir: &Path, cluster: ClusterId, name: &str, disk: u64, format: u16) -> Result<()> {
     let (path, label) = (data_dir.join(MARKS), Label { cluster, name: name.into(), disk: DiskId(disk) });
     ensure!(!path.exists(), "{} already exists", path.display());
-    let created = SyncedFile::create(&path, offered_formats().oldest, borsh::to_vec(&label)?, &[]);
+    let created = SyncedFile::create(&path, format, borsh::to_vec(&label)?, &[]);
     created.map(drop).with_context(|| format!("cannot create {}", path.display()))
 }
 
@@ -58,7 +58,7 @@ impl Disk {
             move_file(&first, &path)?;
         }
         let begin_again = || {
-            create_disk(data_dir, cluster, name, rand::random())?;
+            create_disk(data_dir, cluster, name, rand::random(), offered_formats().oldest)?;
             anyhow::Ok(SyncedFile::open(&path)?)
         };
         let (file, writes) = match SyncedFile::open(&path) {

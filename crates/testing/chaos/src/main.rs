@@ -33,7 +33,8 @@ enum ChaosCommand {
 
 fn main() -> ExitCode {
     // The harness asks witnesses for their status, also once `rolling-upgrade` has raised the format.
-    Build { formats: Formats { oldest: FORMAT, newest: FORMAT + 1 }, ..Build::of_process() }.declare();
+    let formats = Formats { newest: FORMAT + 1, ..Formats::OF_THIS_BUILD };
+    Build { formats, ..Build::of_process() }.declare();
     match run(ChaosCli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -13,6 +13,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 use tollgate_client::{Client, Endpoint};
 use tollgate_local::{Addresses, LocalCluster, Spec};
@@ -21,7 +22,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, Expiry, Input, RejectReason, SecretKey, Verdict,
 };
 use tollgate_storage::small_file::Pair;
-use tollgate_topology::FORMAT;
+use tollgate_topology::{FORMAT, Formats};
 
 use crate::support::{PATIENCE, eventually, to};
 
@@ -35,11 +36,13 @@ struct Released {
     made_at: i64,
     _folder: TempDir,
     /// The nodes keep their addresses, so two runs on one machine take turns.
-    _turn: TcpListener,
+    _turn: (TcpListener, MutexGuard<'static, ()>),
 }
 
 impl Released {
     async fn unpack(release: &str) -> Self {
+        static THIS_RUN: Mutex<()> = Mutex::const_new(());
+        let in_this_run = THIS_RUN.lock().await;
         let turn = eventually("the addresses", async || TcpListener::bind((FIRST_HOST, 7306)).ok()).await;
         let folder = TempDir::new().unwrap();
         let at = |name: &str| folder.path().join(name).display().to_string();
@@ -70,7 +73,7 @@ impl Released {
         fs::write(at("local.json"), json!({ "spec": spec, "nodes": 3, "witnesses": 0 }).to_string()).unwrap();
         let mut local = LocalCluster::open(folder.path()).unwrap().unwrap();
         local.upgrade_to(env!("CARGO_BIN_EXE_tollgate").into());
-        Self { local, made_at, _folder: folder, _turn: turn }
+        Self { local, made_at, _folder: folder, _turn: (turn, in_this_run) }
     }
 
     /// The fenced cluster of 657d967a, as if that release's `node move-disk` had bound each node's data to its new folder.
@@ -267,7 +270,16 @@ async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
 /// These are the golden bytes of all that is stored. `scripts/record-format` records them.
 #[tokio::test]
 async fn what_this_format_has_stored_opens_in_place() {
-    let mut old = Released::unpack(&format!("format-{FORMAT}")).await;
+    open_in_place(FORMAT).await;
+}
+
+#[tokio::test]
+async fn what_the_format_before_has_stored_opens_in_place() {
+    open_in_place(Formats::OF_THIS_BUILD.oldest).await;
+}
+
+async fn open_in_place(format: u16) {
+    let mut old = Released::unpack(&format!("format-{format}")).await;
     succeed(&mut old.command("move-archive --archive archive --archive archive-mirror"));
     for number in 1..=3 {
         succeed(&mut old.command(&format!("node move-disk node-{number}/data")));

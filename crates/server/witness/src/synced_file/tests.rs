@@ -12,7 +12,7 @@ fn reopen(path: &Path) -> Result<(SyncedFile, Vec<u8>), OpenError> {
 fn with_changes(count: u8) -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("marks");
-    let mut file = SyncedFile::create(&path, tollgate_topology::FORMAT, b"label".into(), b"whole").unwrap();
+    let mut file = SyncedFile::create(&path, 25, b"label".into(), b"whole").unwrap();
     let mut images = vec![fs::read(&path).unwrap()];
     for change in 0..count {
         file.save(&[change; 700], || unreachable!()).unwrap();
@@ -99,8 +99,8 @@ fn the_format_is_fixed_and_a_later_one_is_not_taken_for_damage() {
     assert!(bytes.starts_with(b"tollgate witness\x19\0\0\0\x04\0\0\0\0\0\x05\0\0\0label\0"));
     assert!(bytes[PAGE_BYTES..].starts_with(b"\x01\0\0\0\0\0\0\0\x01\x05\0\0\0whole\0"));
     assert!(bytes[2 * PAGE_BYTES..].starts_with(b"\x02\0\0\0\0\0\0\0\0\xbc\x02\0\0"));
-    bytes[MAGIC.len()] = 26;
+    bytes[MAGIC.len()] = 99;
     put_checksum(&mut bytes[..PAGE_BYTES], 0);
     fs::write(&path, bytes).unwrap();
-    assert!(matches!(reopen(&path), Err(OpenError::OtherFormat(why)) if why.contains("format 26")));
+    assert!(matches!(reopen(&path), Err(OpenError::OtherFormat(why)) if why.contains("format 99")));
 }

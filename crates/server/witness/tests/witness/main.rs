@@ -50,7 +50,14 @@ impl Site {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let site =
             Self { folder, authority: Authority::generate().unwrap(), address: (host, 7290).into(), stores };
-        create_disk(&site.folder.path().join("founding"), CLUSTER, "w", FIRST_DISK.0).unwrap();
+        create_disk(
+            &site.folder.path().join("founding"),
+            CLUSTER,
+            "w",
+            FIRST_DISK.0,
+            tollgate_topology::FORMAT,
+        )
+        .unwrap();
         site
     }
 

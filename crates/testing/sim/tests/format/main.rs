@@ -1,5 +1,5 @@
-//! The golden bytes of the messages of the present format. Each must still be read as what it meant, and be written the same.
-//! `scripts/record-format` records them.
+//! The golden bytes of the messages of this build's formats. Each must still be read as what it meant, and be written the same.
+//! `scripts/record-format` records those of the newest.
 
 use std::fmt::Debug;
 use std::fs;
@@ -7,11 +7,11 @@ use std::fs;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_lane::LaneMessage;
 use tollgate_sim::{Scenario, sample_messages};
-use tollgate_topology::FORMAT;
+use tollgate_topology::{FORMAT, Formats};
 use tollgate_witness_rules::{MarkReply, MarkRequest};
 
-fn path() -> String {
-    format!("{}/tests/format/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"))
+fn path(format: u16) -> String {
+    format!("{}/tests/format/{format}.txt", env!("CARGO_MANIFEST_DIR"))
 }
 
 fn meaning(kind: &str, bytes: &[u8]) -> String {
@@ -31,7 +31,16 @@ fn meaning(kind: &str, bytes: &[u8]) -> String {
 
 #[test]
 fn the_messages_of_this_format_keep_their_bytes() {
-    let golden = fs::read_to_string(path()).expect("a new format needs scripts/record-format");
+    check(FORMAT);
+}
+
+#[test]
+fn the_messages_of_the_format_before_keep_their_bytes() {
+    check(Formats::OF_THIS_BUILD.oldest);
+}
+
+fn check(format: u16) {
+    let golden = fs::read_to_string(path(format)).expect("a new format needs scripts/record-format");
     assert!(golden.lines().count() > 50);
     for line in golden.lines() {
         let [kind, bytes, meant] = Vec::from_iter(line.splitn(3, ' '))[..] else { panic!("{line}") };
@@ -47,5 +56,5 @@ fn record() {
     let line = |it: &tollgate_sim::Sample| {
         format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes))
     };
-    fs::write(path(), String::from_iter(samples.iter().map(line))).unwrap();
+    fs::write(path(FORMAT), String::from_iter(samples.iter().map(line))).unwrap();
 }

@@ -4,7 +4,9 @@ use std::{iter, time::Duration};
 
 use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
-use tollgate_topology::{GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route};
+use tollgate_topology::{
+    ClusterFormat, FORMAT, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
+};
 use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIn, WitnessId};
 
 use crate::tape::Tape;
@@ -86,6 +88,7 @@ impl Process {
             Replay::run_in_turn,
         )
         .unwrap();
+        host.set_format(ClusterFormat::at(FORMAT));
         host.set_non_members((1..=nodes).map(NodeId).filter(|&other| other != node).collect());
         let inputs = std::mem::take(&mut memory.inputs);
         let mut process = Self { memory, host, disk, is_paused: false, hangs: [false; 2], now: Now::ZERO };
