@@ -14,8 +14,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
 | In a salvage without witnesses, a disk that has not applied a split casts no vote for the new shard, so an ack can be `maybe_lost` though most disks are there. | `restore/src/election.rs` |
 | An old node that wakes can still break an epoch that 1.0.0 ended. | [the changelog](../CHANGELOG.md) |
-| The index's pages of `coins` do not share one moment, and `history` on an index that began `--from-export` begins there without a word. | [manual](../docs/balances.md) |
-| A change to a webhook that is sent without a `revision` can arrive late, and undo a newer one. | [manual](../docs/balances.md) |
 | `archive-checked` has no checksum, so damage that leaves it well formed could admit a fork. | `archiver/src/known_stores.rs` |
 | If `move-archive` cannot reach the old stores, cut-off nodes that hold most of the directory can still archive into them. | [manual](../docs/deployment.md) |
 | A long-lived Rust client's payments can expire after its machine has slept. | `client/src/clock.rs` |
@@ -26,7 +24,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | fault | more |
 | --- | --- |
 | By default the issuer is its own recovery owner, and its key lies beside `admin.token`. | [manual](../docs/policies.md) |
-| The index insists on TLS to PostgreSQL only with `sslmode=require`. | [manual](../docs/balances.md) |
 | A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
 | A node that is paused with its clock serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
 | A client that knows the issuer's policy and a set's name can delay its import. | [entry](decisions/issuer-rotation.md) |

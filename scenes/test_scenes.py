@@ -62,12 +62,6 @@ def test_repeated_revoke_hits_a_new_token():
         play("revoke_repeat_hits_new_token")
 
 
-@pytest.mark.parametrize("scene", ["index_holds_any_connections", "index_keeps_old_certificate"])
-def test_index_listener_lacks_guards(scene):
-    with known_bug("index-listener-lacks-guards", SHOWN):
-        play(scene)
-
-
 def test_malformed_payments_are_free():
     with known_bug("malformed-payments-are-free", SHOWN):
         play("malformed_payments_are_free")

@@ -14,4 +14,4 @@ Setting and deleting are safe to repeat only in order, and nothing kept the orde
 
 ## The fix
 
-Each owner has a revision, which every request to change its webhooks raises. All four SDKs read it and name it, in each try, and the index refuses one that has been overtaken. Having the SDK draw the secret would have mended only the first case. A request over plain HTTP that names no revision is served as before.
+Each owner has a revision, which every request to change its webhooks raises. All four SDKs read it and name it, in each try, and the index refuses one that has been overtaken. Having the SDK draw the secret would have mended only the first case. A request that names no revision [has rules of its own](late-copy-without-a-revision.md).

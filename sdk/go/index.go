@@ -83,10 +83,17 @@ func (x *Index) CoinsFor(ctx context.Context, owner Owner, amount uint64) ([]Coi
 }
 
 // History gives the owner's payments, oldest first, and fetches them as they are needed. It ends after an error.
+// An index that began from an export refuses with `before_start`, so use [Index.HistorySince] there.
 func (x *Index) History(ctx context.Context, owner Owner) iter.Seq2[Entry, error] {
+	return x.HistorySince(ctx, owner, time.Time{})
+}
+
+// HistorySince is like [Index.History], for the payments at or after a time.
+func (x *Index) HistorySince(ctx context.Context, owner Owner, since time.Time) iter.Seq2[Entry, error] {
+	query := url.Values{"wait_for": {"now"}, "from": {strconv.FormatInt(max(0, since.UnixMicro()), 10)}}
 	return func(yield func(Entry, error) bool) {
 		visit := func(entry Entry) bool { return yield(entry, nil) }
-		if _, err := visitEntries(ctx, x.questions, owner, url.Values{"wait_for": {"now"}}, visit); err != nil {
+		if _, err := visitEntries(ctx, x.questions, owner, query, visit); err != nil {
 			yield(Entry{}, err)
 		}
 	}

@@ -130,6 +130,30 @@ def test_an_index_that_began_from_an_export_never_says_unpaid(
         index.wait_for_invoice(request, timeout_s=0)
 
 
+def test_a_history_asks_for_the_whole_past(index: Index, monkeypatch: pytest.MonkeyPatch) -> None:
+    read, starts = httpx.Response.json, []
+
+    def note(response: httpx.Response) -> object:
+        starts.append(response.url.params.get("from"))
+        return read(response)
+
+    monkeypatch.setattr(httpx.Response, "json", note)
+    assert not list(index.history(SecretKey.generate().address))
+    assert set(starts) == {"0"}
+
+
+def test_nothing_is_refunded_while_a_lost_refund_can_return(
+    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
+    (paid,), read, restore = index.history(shop.address), httpx.Response.json, {"lost_until_us": 2**62}
+    monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | restore)
+    with pytest.raises(Unavailable, match="could be sent again"):
+        index.refund(paid)
+    restore["lost_until_us"] = paid.timestamp_us
+    assert index.refund(paid).outputs[0].amount == 30
+
+
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     cluster.mint(shop, 1000)

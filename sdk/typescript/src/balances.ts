@@ -70,10 +70,13 @@ export class Index {
     return reply.coins.map(({ coin, amount }) => ({ id: coin, owner, amount: BigInt(amount) }));
   }
 
-  /** The owner's payments, oldest first. It fetches them as they are needed. */
-  async *history(address: string, options: CallOptions = {}): AsyncGenerator<Entry> {
-    for await (const page of pages(this.#questions, address, { wait_for: "now" }, options))
-      yield* page.payments.map(readEntry);
+  /**
+   * The owner's payments, oldest first. It fetches them as they are needed. An index that began from an export refuses
+   * with `before_start`, unless `sinceUs`, in Unix microseconds, is later than that.
+   */
+  async *history(address: string, options: CallOptions & { sinceUs?: bigint } = {}): AsyncGenerator<Entry> {
+    const query = { wait_for: "now", from: String(options.sinceUs ?? 0) };
+    for await (const page of pages(this.#questions, address, query, options)) yield* page.payments.map(readEntry);
   }
 
   /** Waits for the first payment that settles the request. It gives the same one every time, so record that you have delivered. */

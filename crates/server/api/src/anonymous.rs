@@ -85,6 +85,21 @@ pub(crate) struct Allowance {
 #[derive(Clone)]
 pub(crate) struct AllowanceSpent(pub CancellationToken);
 
+/// An extension of each request on an anonymous connection, for a route that judges tokens itself.
+#[derive(Clone)]
+pub struct AnonymousConnection(Arc<Allowance>);
+
+impl AnonymousConnection {
+    pub(crate) fn of(allowance: &Arc<Allowance>) -> Option<Self> {
+        (!allowance.is_lifted()).then(|| Self(allowance.clone()))
+    }
+
+    /// Lets a long response leave at full speed. No client owns the connection, so that response must close it.
+    pub fn lift(&self) {
+        self.0.lift();
+    }
+}
+
 impl AnonymousPool {
     pub fn new(limit: usize, grace: Duration) -> Arc<Self> {
         Arc::new(Self { limit: limit.into(), grace, members: Mutex::default(), turn: FairMutex::default() })

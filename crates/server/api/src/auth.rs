@@ -125,7 +125,13 @@ impl dyn Service {
             Err(Denied::Revoked) => Level::Revoked,
             Err(_) => Level::Unknown,
         };
-        Ok(Access { level: level.into(), holds_for_ms, is_for_every_owner, epoch: self.epoch() })
+        Ok(Access {
+            level: level.into(),
+            holds_for_ms,
+            is_for_every_owner,
+            epoch: self.epoch(),
+            last_lost_expiry: self.last_lost_expiry().0,
+        })
     }
 }
 

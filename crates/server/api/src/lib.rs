@@ -22,6 +22,7 @@ mod server;
 mod service;
 mod stream;
 
+pub use anonymous::AnonymousConnection;
 pub use auth::{Caller, Denied, bearer_token, require};
 pub use error::ApiError;
 pub use server::{ApiServer, Limits};

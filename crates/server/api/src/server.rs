@@ -19,7 +19,7 @@ use tollgate_topology::Scope;
 use tower::ServiceExt;
 
 use crate::account::{Account, ClientQuotas, Refused};
-use crate::anonymous::{Allowance, AllowanceSpent, AnonymousPool, MeteredSocket};
+use crate::anonymous::{Allowance, AllowanceSpent, AnonymousConnection, AnonymousPool, MeteredSocket};
 use crate::backlog::{Backlog, STREAM_WINDOW_BYTES};
 use crate::linger::{Linger, UnreadBody};
 use crate::memory::{ConnectionMemory, MemoryPool};
@@ -301,7 +301,7 @@ impl ConnectionContext {
         &self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         from: IpAddr,
-        allowance: &Allowance,
+        allowance: &Arc<Allowance>,
         unread: &UnreadBody,
         memory: &ConnectionMemory,
     ) {
@@ -311,6 +311,7 @@ impl ConnectionContext {
             request.extensions_mut().insert(from);
             request.extensions_mut().insert(AllowanceSpent(allowance.spent.clone()));
             let (under_way, admitted) = (activity.begin(), account.admit(from, &request));
+            AnonymousConnection::of(allowance).map(|it| request.extensions_mut().insert(it));
             let is_http1 = request.version() < Version::HTTP_2;
             let request =
                 request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });

@@ -15,7 +15,7 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
+    ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::{Reservation, Watermark};
@@ -30,6 +30,11 @@ pub trait Service: Send + Sync + 'static {
     /// It rises with each restore.
     fn epoch(&self) -> u32 {
         0
+    }
+
+    /// No payment that a restore has lost expires later.
+    fn last_lost_expiry(&self) -> Expiry {
+        Expiry(0)
     }
 
     /// Who may mint now, as far as the node has heard.

@@ -361,7 +361,9 @@ impl<'a> Parts<'a> {
     }
 
     fn server(&self) -> ApiServer {
+        let holes = self.genesis.restored.iter().flat_map(|it| &it.losses.holes);
         let service = PublicService {
+            last_lost_expiry: holes.map(|it| it.last_expiry).max().unwrap_or_default(),
             ledger: self.genesis.signing_ledger(),
             role: self.config.role,
             view: self.view.subscribe(),

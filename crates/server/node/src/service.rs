@@ -15,7 +15,7 @@ use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_mesh::Grid;
 use tollgate_operator::{Readiness, Tokens};
-use tollgate_payment::{ClientRequest, Ledger, PaymentId, PublicKey, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
 use tollgate_topology::{ClientId, NodeId, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
@@ -25,6 +25,7 @@ use crate::upkeep::mesh_members;
 
 pub struct PublicService {
     pub ledger: Ledger,
+    pub last_lost_expiry: Expiry,
     pub role: NodeRole,
     pub view: watch::Receiver<Arc<View>>,
     pub progress: Arc<Progress>,
@@ -75,6 +76,10 @@ impl Service for PublicService {
 
     fn epoch(&self) -> u32 {
         self.feed.epoch
+    }
+
+    fn last_lost_expiry(&self) -> Expiry {
+        self.last_lost_expiry
     }
 
     fn issuer(&self) -> PublicKey {

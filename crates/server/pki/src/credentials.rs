@@ -29,7 +29,7 @@ pub(crate) struct Pair {
 }
 
 impl Pair {
-    fn load(chain: &Path, key: &Path) -> Result<Self, Error> {
+    pub fn load(chain: &Path, key: &Path) -> Result<Self, Error> {
         Ok(Self { chain_pem: files::read(chain)?, key_pem: files::read(key)? })
     }
 

@@ -24,7 +24,7 @@ use crate::{Certificate, Credentials, Error, PeerRejection, Role, certificate::e
 
 /// Timers do not follow the wall clock, so a wait for a certificate's expiry reads the clock again this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
-const READ_CREDENTIALS_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const READ_CREDENTIALS_EVERY: Duration = Duration::from_secs(1);
 
 /// Clones share the credentials, and what is known of peers.
 #[derive(Clone)]
@@ -116,13 +116,7 @@ impl Identity {
     /// The configuration for the public API. It offers HTTP/2 and HTTP/1.1, asks clients for no certificate, and picks
     /// up a new certificate after [`Identity::replace`].
     pub fn api_server_config(&self) -> Arc<ServerConfig> {
-        let mut config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions")
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(self.clone()));
-        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Arc::new(config)
+        api_server_config(Arc::new(self.clone()))
     }
 
     /// The configuration for accepting one connection on the peer port. Call [`Identity::admit`] after the handshake.
@@ -177,6 +171,16 @@ impl Identity {
         }
         peer.expires.duration_since(SystemTime::now()).map_err(|_| PeerRejection::Expired(peer.name.clone()))
     }
+}
+
+pub(crate) fn api_server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(certificate);
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Arc::new(config)
 }
 
 impl ResolvesServerCert for Identity {

@@ -16,6 +16,7 @@ mod identity;
 mod leaf_only;
 mod pass;
 mod proof;
+mod renewable;
 mod role;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use files::{
 };
 pub use identity::Identity;
 pub use proof::Challenge;
+pub use renewable::RenewableCertificate;
 pub use role::{ANY_NODE, Role};
 use rustls::crypto::{CryptoProvider, ring};
 

@@ -11,7 +11,7 @@ async fn with_a_hook(location: &str) -> (Database, PublicKey) {
     database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), 1, 0, 0).await.unwrap();
     let hook =
         Hook { id: [3; 16], owner, url: "http://127.0.0.1/".into(), secret: vec![4; 32], token_sha256: None };
-    assert!(database.set_hook(&hook, 8, None).await.unwrap());
+    assert!(database.set_hook(&hook, 8, None).await.unwrap().is_some());
     (database, owner)
 }
 

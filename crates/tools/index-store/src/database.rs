@@ -112,7 +112,7 @@ impl Database {
         let (mut transaction, _) = self.begin(Access::Exclusive).await?;
         if !transaction.has_table("queues").await? {
             transaction.script(include_str!("queues.sql")).await?;
-            transaction.script("INSERT INTO queues SELECT id, owner, 0, 0 FROM hooks").await?;
+            transaction.script("INSERT INTO queues SELECT id, owner, 0, 0, NULL FROM hooks").await?;
         }
         transaction.commit().await
     }

@@ -1,4 +1,7 @@
 //! The webhooks that owners have set.
+//!
+//! A request that names no revision may be a late copy, whose answer nobody reads. So deliveries are still signed with the
+//! secret that it replaces, and an ID that it removes is never used again.
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +13,8 @@ use crate::settle::settled;
 use crate::sql::{Access, Transaction, Value, row};
 
 pub type HookId = [u8; 16];
+
+const MOST_RIVAL_SECRETS: usize = 8;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hook {
@@ -27,29 +32,41 @@ pub struct Hook {
 pub struct Overtaken;
 
 impl Database {
-    /// Adds the hook, or replaces the one with its ID and keeps that one's queue. Returns false if the owner would have too many.
-    pub async fn set_hook(&self, hook: &Hook, most: usize, revision: Option<u64>) -> Result<bool> {
+    /// Adds the hook, or replaces the one with its URL and keeps that one's ID and queue. Returns the ID that it has got, or
+    /// `None` if the owner would have too many.
+    pub async fn set_hook(&self, hook: &Hook, most: usize, revision: Option<u64>) -> Result<Option<HookId>> {
         let (mut transaction, partition) = self.begin_change(hook.owner, revision).await?;
-        let (id, owner) = (&hook.id[..], &hook.owner.0[..]);
-        let ids = transaction.run("SELECT id FROM hooks WHERE owner = $1", row![owner]).await?;
-        if ids.contains(&row![id]) {
-            transaction
-                .run("UPDATE hooks SET hook = $2, due = free WHERE id = $1", row![id, Value::encode(hook)])
-                .await?;
-            transaction
-                .run("UPDATE deliveries SET due = 0 WHERE hook = $1 AND attempts > 0", row![id])
-                .await?;
-        } else if ids.len() < most {
+        let owner = &hook.owner.0[..];
+        let sql = "SELECT hook, (SELECT rival_secrets FROM queues WHERE queues.id = hooks.id) FROM hooks WHERE owner = $1";
+        let rows = transaction.run(sql, row![owner]).await?;
+        let old = rows.iter().map(|row| Ok((row[0].decode::<Hook>()?, secrets_in(&row[1])?)));
+        let old = old.collect::<Result<Vec<_>>>()?.into_iter().find(|(old, _)| old.url == hook.url);
+        let stored = |id: HookId| Value::encode(&Hook { id, ..hook.clone() });
+        let id = if let Some((Hook { id, secret, .. }, mut rivals)) = old {
+            rivals.insert(0, secret);
+            rivals.retain(|it| revision.is_none() && *it != hook.secret);
+            rivals.truncate(MOST_RIVAL_SECRETS);
+            let sql = "UPDATE hooks SET hook = $2, due = free WHERE id = $1";
+            transaction.run(sql, row![&id[..], stored(id)]).await?;
+            let sql = "UPDATE queues SET rival_secrets = $2 WHERE id = $1";
+            transaction.run(sql, row![&id[..], Value::encode(&rivals)]).await?;
+            let sql = "UPDATE deliveries SET due = 0 WHERE hook = $1 AND attempts > 0";
+            transaction.run(sql, row![&id[..]]).await?;
+            Some(id)
+        } else if rows.len() < most {
+            let sql = "SELECT unordered_removals FROM revisions WHERE owner = $1";
+            let removals = transaction.run(sql, row![owner]).await?[0][0].number();
+            let id = (u128::from_be_bytes(hook.id) ^ u128::from(removals)).to_be_bytes();
             let since = settled(&mut transaction, partition).await?;
             let sql = "INSERT INTO hooks (id, owner, hook, since, due, free, failing) VALUES ($1, $2, $3, $4, 0, 0, 0)";
-            transaction.run(sql, row![id, owner, Value::encode(hook), since]).await?;
-            transaction
-                .run("INSERT INTO queues VALUES ($1, $2, 0, 0) ON CONFLICT DO NOTHING", row![id, owner])
-                .await?;
+            transaction.run(sql, row![&id[..], owner, stored(id), since]).await?;
+            let sql = "INSERT INTO queues VALUES ($1, $2, 0, 0, NULL) ON CONFLICT DO NOTHING";
+            transaction.run(sql, row![&id[..], owner]).await?;
+            Some(id)
         } else {
-            return transaction.commit().await.map(|()| false);
-        }
-        transaction.commit().await.map(|()| true)
+            None
+        };
+        transaction.commit().await.map(|()| id)
     }
 
     /// The owner's revision, and each hook with the reason why it is failing, if it is.
@@ -70,6 +87,10 @@ impl Database {
         let removed = transaction.run(sql, row![&id[..], &owner.0[..]]).await?;
         transaction.run_each("DELETE FROM deliveries WHERE hook = $1", &removed).await?;
         transaction.run_each("DELETE FROM queues WHERE id = $1", &removed).await?;
+        if revision.is_none() && !removed.is_empty() {
+            let sql = "UPDATE revisions SET unordered_removals = unordered_removals + 1 WHERE owner = $1";
+            transaction.run(sql, row![&owner.0[..]]).await?;
+        }
         transaction.commit().await.map(|()| !removed.is_empty())
     }
 
@@ -78,12 +99,16 @@ impl Database {
     async fn begin_change(&self, owner: PublicKey, revision: Option<u64>) -> Result<(Transaction<'_>, u32)> {
         let partition = partition_key(&owner) % self.partitions();
         let (mut transaction, _) = self.begin(Access::Durable(partition)).await?;
-        let sql = "INSERT INTO revisions VALUES ($1, 1)
+        let sql = "INSERT INTO revisions VALUES ($1, 1, 0)
             ON CONFLICT (owner) DO UPDATE SET revision = revisions.revision + 1 RETURNING revision - 1";
         let before = transaction.run(sql, row![&owner.0[..]]).await?[0][0].number();
         ensure!(revision.is_none_or(|it| it == before), Overtaken);
         Ok((transaction, partition))
     }
+}
+
+pub(crate) fn secrets_in(column: &Value) -> Result<Vec<Vec<u8>>> {
+    if *column == Value::Null { Ok(Vec::new()) } else { column.decode() }
 }
 
 pub(crate) fn trouble_in(column: &Value) -> Option<String> {

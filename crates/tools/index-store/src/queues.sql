@@ -1,8 +1,10 @@
 -- What this database knows of its hooks, beyond their rows. A database of version 1.0.0 gets these tables when it is opened.
 
 -- The hooks for which readers queue deliveries. The times are those of the first and the last of a run of failed rounds.
+-- `rival_secrets` were replaced by requests that named no revision.
 CREATE TABLE queues (
-    id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, first_failure bigint NOT NULL, last_failure bigint NOT NULL
+    id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, first_failure bigint NOT NULL, last_failure bigint NOT NULL,
+    rival_secrets {bytes}
 );
 CREATE INDEX queues_by_owner ON queues (owner);
 
@@ -12,8 +14,8 @@ CREATE TABLE refills (
     last_time bigint NOT NULL
 );
 
--- How many requests to change an owner's hooks have been served.
-CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL);
+-- How many requests to change an owner's hooks have been served, and how many removed one without naming a revision.
+CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL, unordered_removals bigint NOT NULL);
 
 -- A backup may have a hook that is here already, and a duplicate key would make PostgreSQL drop all its other rows. So the
 -- hook that is here stays, and is refilled if the backup's is older. A row that was never due is from a request to version

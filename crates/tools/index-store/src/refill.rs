@@ -56,7 +56,7 @@ impl Database {
         let sql = "SELECT id, owner, since FROM {given}, hooks
             WHERE id = c1 AND NOT EXISTS (SELECT 1 FROM queues WHERE queues.id = c1)";
         let hooks = transaction.run_on(sql, ids).await?;
-        transaction.run_on("INSERT INTO queues SELECT c1, c2, 0, 0 FROM {given}", &hooks).await?;
+        transaction.run_on("INSERT INTO queues SELECT c1, c2, 0, 0, NULL FROM {given}", &hooks).await?;
         let refills = Vec::from_iter(hooks.iter().map(|it| [it.clone(), row![u32::MAX, stored_us]].concat()));
         transaction.run_on("DELETE FROM refills WHERE id IN (SELECT c1 FROM {given})", &hooks).await?;
         transaction.insert("refills", &refills).await?;

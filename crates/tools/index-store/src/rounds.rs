@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 
-use crate::hooks::trouble_in;
+use crate::hooks::{secrets_in, trouble_in};
 use crate::sql::{Access, Row, Value, row};
 use crate::{Database, Event, Hook, HookId, Position};
 
@@ -20,6 +20,8 @@ pub struct Delivery {
 /// A leased hook, with some of its deliveries that are due.
 pub struct Round {
     pub hook: Hook,
+    /// Its owner may hold one of these in place of the hook's own.
+    pub rival_secrets: Vec<Vec<u8>>,
     pub deliveries: Vec<Delivery>,
     /// The database's. A later restore may have undone the payments.
     pub epoch: u32,
@@ -77,7 +79,8 @@ impl Database {
         let leases = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), lease_us]));
         let sql = "UPDATE hooks SET due = c2, free = c2 FROM {given} WHERE id = c1 RETURNING hook, trouble,
             (SELECT first_failure FROM queues WHERE queues.id = hooks.id),
-            (SELECT last_failure FROM queues WHERE queues.id = hooks.id)";
+            (SELECT last_failure FROM queues WHERE queues.id = hooks.id),
+            (SELECT rival_secrets FROM queues WHERE queues.id = hooks.id)";
         let hooks = transaction.run_on(sql, &leases).await?;
         let queues = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), now_us, each]));
         let sql = "SELECT hook, key, event, attempts FROM deliveries WHERE hook = $1 AND due <= $2 ORDER BY due LIMIT $3";
@@ -93,7 +96,14 @@ impl Database {
             let failures_us = Some((row[2].number(), row[3].number())).filter(|it| *it != (0, 0));
             let health = Health { trouble: trouble_in(&row[1]), failures_us };
             let deliveries = of_hook.remove(&hook.id).unwrap_or_default();
-            Ok(Round { hook, deliveries, epoch: state.epoch, health, lease_us })
+            Ok(Round {
+                hook,
+                rival_secrets: secrets_in(&row[4])?,
+                deliveries,
+                epoch: state.epoch,
+                health,
+                lease_us,
+            })
         };
         hooks.iter().map(round).collect()
     }

@@ -1,5 +1,7 @@
 //! Reading one owner's money. Each question is one range of an index, so its cost does not grow with the owner's history.
 
+use std::collections::{BTreeSet, HashSet};
+
 use anyhow::{Context, Result};
 use tollgate_payment::{Input, PublicKey};
 
@@ -8,6 +10,10 @@ use crate::posting::{entry_head, label_head};
 use crate::settle::{settled, totals_at};
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Entry, Position, State, Totals, coins};
+
+const ENTRIES_AT_ONCE: u32 = 1_000;
+/// An earlier list of coins is worked out from at most this many later changes.
+const MOST_CHANGES: usize = 100_000;
 
 /// An owner's entries and coins, as of one time. [Close](Self::close) it, so that its connection is used again.
 pub struct Snapshot<'a> {
@@ -96,6 +102,38 @@ impl Snapshot<'_> {
         let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key DESC LIMIT $3";
         let rows = self.transaction.run(sql, row![head, below, limit]).await?;
         rows.iter().map(|row| coins::coin(row[0].bytes())).collect()
+    }
+
+    /// The same, as they were at an earlier time. `None` if too many coins have been made or spent since.
+    pub async fn coins_at(
+        &mut self,
+        time_us: u64,
+        last: Option<Input>,
+        limit: u32,
+    ) -> Result<Option<Vec<Input>>> {
+        let within = (Position::end_of(time_us), Position::end_of(self.complete_until_us));
+        let mut page = Page { within, reference: None, is_newest_first: false, limit: ENTRIES_AT_ONCE };
+        let (mut made, mut spent) = (HashSet::new(), HashSet::new());
+        while let entries @ [.., latest] = &self.entries(&page).await?[..] {
+            for Entry { posting, .. } in entries {
+                made.extend(posting.made());
+                spent.extend(posting.spent());
+                if made.len() + spent.len() > MOST_CHANGES {
+                    return Ok(None);
+                }
+            }
+            page.within.0 = latest.posting.position();
+        }
+        let is_to_come = |coin: &&Input| last.is_none_or(|last| coins::key(coin) < coins::key(&last));
+        let gone = spent.difference(&made).filter(is_to_come).map(|coin| row![&coins::key(coin)[..]]);
+        let sql = "SELECT c1 FROM {given} WHERE NOT EXISTS (SELECT 1 FROM unbacked WHERE key = c1)";
+        let gone = Vec::from_iter(gone);
+        let gone = self.transaction.run_on(sql, &gone).await?;
+        let too_new = made.difference(&spent).filter(is_to_come).count() as u32;
+        let present = self.coins(last, limit + too_new).await?;
+        let kept = present.iter().filter(|coin| !made.contains(coin)).map(|coin| coins::key(coin).to_vec());
+        let keys = BTreeSet::from_iter(kept.chain(gone.iter().map(|row| row[0].bytes().to_vec())));
+        keys.iter().rev().take(limit as usize).map(|key| coins::coin(key)).collect::<Result<_>>().map(Some)
     }
 
     pub async fn smallest_coin_of_at_least(&mut self, amount: u64) -> Result<Option<Input>> {

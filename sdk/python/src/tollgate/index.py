@@ -67,10 +67,7 @@ class Index:
         return int(self._get(address, "balance", {"at": at, "wait_for": "now"})["balance"])
 
     def coins(self, address: str, *, amount: int | None = None) -> list[Coin]:
-        """All the unspent coins, largest first, or few that cover `amount`. Asking reserves nothing.
-
-        Coins that are made or spent during the call may be missing from a list of more than 1,000.
-        """
+        """All the unspent coins, largest first, or few that cover `amount`. Asking reserves nothing."""
         if amount is None:
             pages = self._pages(address, "coins", {"wait_for": "now"})
             return [coin for page in pages for coin in read_coins(address, page["coins"])]
@@ -88,7 +85,21 @@ class Index:
         reference: bytes | None = None,
         newest_first: bool = False,
     ) -> Iterator[Entry]:
-        """The owner's payments. It fetches them as they are needed."""
+        """The owner's payments. It fetches them as they are needed.
+
+        An index that began from an export raises `RequestError`, unless `since` is later than that.
+        """
+        return self._entries(address, since or 0, before, reference, newest_first)
+
+    def _entries(
+        self,
+        address: str,
+        since: str | int | None = None,
+        before: str | int | None = None,
+        reference: bytes | None = None,
+        newest_first: bool = False,
+    ) -> Iterator[Entry]:
+        """Without `since`, they begin where the index does."""
         query = {
             "from": since,
             "to": before,
@@ -134,7 +145,7 @@ class Index:
 
         It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
         the payment. Two refunds that are made before either is accepted spend a common coin, so one is rejected.
-        After `Rejected`, call this again.
+        After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return.
         """
         # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
         is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
@@ -150,6 +161,11 @@ class Index:
         for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
             if int(page["start_us"]) > paid.timestamp_us:
                 raise RequestError("the index began after that payment, so it may lack its refunds")
+            if int(page["complete_until_us"]) < (until_us := int(page.get("lost_until_us", 0))):
+                why = (
+                    f"a restore may have lost a refund, which could be sent again until timestamp {until_us}"
+                )
+                raise Unavailable(why, "just_restored")
             left -= sum(int(earlier["sent"]) for earlier in page["payments"])
         if not self._has(paid):
             raise ValueError("the ledger does not have that payment; a restore may have lost it")
@@ -172,7 +188,7 @@ class Index:
         oldest = set(coins)
         if paid.coins[0] in oldest:
             return {paid.coins[0]}
-        for entry in self.history(paid.address, newest_first=True):
+        for entry in self._entries(paid.address, newest_first=True):
             for coin in reversed(entry.coins):
                 if len(oldest) <= 1:
                     return oldest
@@ -208,8 +224,8 @@ class Index:
     def _has(self, paid: Entry) -> bool:
         """It looks at the entry's time first. A payment that was lost and accepted again has another."""
         address, time_us, reference = paid.address, paid.timestamp_us, paid.reference or None
-        later = self.history(address, since=time_us, reference=reference)
-        earlier = self.history(address, before=time_us, reference=reference, newest_first=True)
+        later = self._entries(address, since=time_us, reference=reference)
+        earlier = self._entries(address, before=time_us, reference=reference, newest_first=True)
         return any(
             (it.id, it.received) == (paid.id, paid.received) for part in (later, earlier) for it in part
         )

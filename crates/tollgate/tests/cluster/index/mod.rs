@@ -2,6 +2,7 @@
 
 mod access;
 mod backups;
+mod listener;
 mod moments;
 mod money;
 mod outages;

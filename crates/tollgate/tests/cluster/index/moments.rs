@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{Endpoint, index::Index};
+use tollgate_index_rig::Disk;
 use tollgate_payment::{Address, Amount, PaymentRequest};
 
 use super::*;
@@ -73,4 +75,53 @@ async fn a_long_statement_states_its_length_to_a_proxy() {
     let (head, body) = answer.split_once("\r\n\r\n").unwrap();
     assert!(head.lines().any(|it| it == format!("content-length: {}", body.len())), "{head}");
     assert_eq!(body.lines().count(), 1103);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pages_of_coins_are_those_of_the_first_ones_moment() {
+    let cluster = small_cluster().await;
+    for is_postgres in [false, true] {
+        let (disk, shop) = (Disk::empty(is_postgres).await.unwrap(), new_key());
+        let index = index_on(&cluster, 0, &[disk.location()], &[]);
+        let takings = mint(&cluster, &shop, &[50, 40, 30, 20, 10], b"").await.into_payment();
+        let first = index.api.get(shop.public(), "coins?limit=2&wait_for=now").await.unwrap();
+
+        // Coins of the first page and of a later one are spent, and their change would lie on later pages.
+        let mut inputs = vec![takings.spend(0), takings.spend(3)];
+        for amounts in [[35, 34, 1], [33, 1, 1]] {
+            let payment = Draft { outputs: amounts.map(|it| to(&shop, it)).into(), ..cluster.draft(&inputs) };
+            let payment = payment.seal().unwrap().sign(&cluster.ledger, &[&shop]).unwrap();
+            cluster.via(0).submit(&payment).await.unwrap();
+            inputs = vec![payment.payment().spend(0)];
+        }
+        assert_eq!(balance(&index, shop.public()).await, 150);
+        let (mut page, mut amounts) = (first.clone(), Vec::new());
+        while let Some(cursor) = page["next_cursor"].as_str() {
+            page = index.api.get(shop.public(), &format!("coins?limit=2&cursor={cursor}")).await.unwrap();
+            amounts.extend(page["coins"].as_array().unwrap().iter().map(|it| number(&it["amount"])));
+        }
+        assert_eq!((amounts, &page["complete_until_us"]), (vec![30, 20, 10], &first["complete_until_us"]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_never_begins_at_an_export_unasked() {
+    let settings = vec![("archive_interval_s".into(), "0.5".into())];
+    let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
+    mint_to(&cluster, &cluster.alice, 2).await;
+    let export = async || {
+        let printed = cluster.local.command().args(["export", "--once"]).output().unwrap().stdout;
+        String::from_utf8(printed).unwrap().find("20 in 2 coins")
+    };
+    eventually("an export", export).await;
+    let (index, alice) =
+        (index_on(&cluster, 0, &sqlite(&cluster, "index"), &["--from-export"]), cluster.alice.public());
+    let first_us = (number(&index.api.get(alice, "payments").await.unwrap()["start_us"]) + 1).to_string();
+    let later = mint_to(&cluster, &cluster.alice, 1).await;
+
+    let sdk = Index::new(Endpoint::new(&index.api.url).unwrap()).unwrap().with_deadline(PATIENCE);
+    let history = |from| sdk.history(Address(alice), from).map_ok(|it| it.id).try_collect::<Vec<_>>();
+    let refusal = history(None).await.unwrap_err().to_string();
+    assert!(refusal.contains("before_start") && refusal.contains(&first_us), "{refusal}");
+    assert_eq!(history(Some(&first_us)).await.unwrap(), Vec::from_iter(later));
 }

@@ -151,6 +151,29 @@ async fn late_copies_of_the_sdks_requests_undo_nothing() {
     assert_eq!(sdk.webhooks(shop).await.unwrap().len(), 3);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copies_of_requests_without_a_revision_stop_no_delivery() {
+    let cluster = small_cluster().await;
+    for is_postgres in [false, true] {
+        let (disk, shop) = (tollgate_index_rig::Disk::empty(is_postgres).await.unwrap(), new_key());
+        let (index, receiver) = (
+            index_on(&cluster, 0, &[disk.location()], &LOOPBACK),
+            Receiver::start(Behaviour::Accept).await.unwrap(),
+        );
+        let body = serde_json::json!({ "url": receiver.url });
+        let set = || IndexApi::answer(index.api.about(Method::POST, shop.public(), "webhooks").json(&body));
+        let path = format!("webhooks/{}", set().await.unwrap().1["id"].as_str().unwrap());
+        let delete = || IndexApi::answer(index.api.about(Method::DELETE, shop.public(), &path));
+        assert_eq!(delete().await.unwrap().0, 204);
+        let confirmed = index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+
+        assert_eq!(set().await.unwrap().1["id"], confirmed["id"]);
+        let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+        eventually("a delivery that the shop can verify", async || told(&receiver).take(&paid)).await;
+        assert_eq!(describe(delete().await.unwrap()), "404 no_such_webhook");
+    }
+}
+
 /// To an index whose clock is four days ahead, it has been down for that long.
 #[tokio::test(flavor = "multi_thread")]
 async fn deliveries_outlast_a_failure_after_days_without_an_index_and_a_clock_that_is_set_back() {

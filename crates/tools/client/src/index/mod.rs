@@ -113,13 +113,14 @@ impl Index {
         Ok(coins.iter().map(|it| Input { coin: it.coin, owner: owner.0, amount: it.amount }).collect())
     }
 
-    /// The owner's payments, oldest first. `from` is a date, an RFC 3339 time or Unix microseconds.
+    /// The owner's payments, oldest first. `from` is a date, an RFC 3339 time or Unix microseconds. It fails with
+    /// `before_start` if the index began from an export, unless `from` is later than that.
     pub fn history(
         &self,
         owner: Address,
         from: Option<&str>,
     ) -> impl Stream<Item = Result<Entry, IndexError>> {
-        let query = first_page().into_iter().chain(from.map(|it| ("from", it.into()))).collect();
+        let query = [first_page(), vec![("from", from.unwrap_or("0").into())]].concat();
         self.pages(owner, query).map_ok(|page| stream::iter(page.payments.into_iter().map(Ok))).try_flatten()
     }
 

@@ -3,6 +3,7 @@
 //! A statement may rightly take hours, and a frozen server's kernel still answers TCP. So no fixed limit will do. While a
 //! statement waits, a new connection asks whether the server is still working on it.
 
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::OnceCell;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::config::{Host, TargetSessionAttrs};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -165,7 +166,15 @@ fn by_host(all: &Config) -> Vec<Config> {
         let mut one = Config::new();
         one.application_name("tollgate index").keepalives_idle(Duration::from_secs(10));
         one.tcp_user_timeout(Duration::from_secs(30)).connect_timeout(ADDRESS_WITHIN);
-        one.ssl_mode(all.get_ssl_mode()).ssl_negotiation(all.get_ssl_negotiation());
+        let is_here = |name: &String| name.starts_with('/') || name == "localhost";
+        let address = all.get_hostaddrs().get(number).copied().or_else(|| hosts.get(number)?.parse().ok());
+        let is_local = address.map_or(hosts.get(number).is_some_and(is_here), |it: IpAddr| it.is_loopback());
+        // Whoever is on the way can say that the server has no TLS, and then read the webhooks' secrets.
+        let mode = match all.get_ssl_mode() {
+            SslMode::Prefer if !is_local => SslMode::Require,
+            mode => mode,
+        };
+        one.ssl_mode(mode).ssl_negotiation(all.get_ssl_negotiation());
         one.channel_binding(all.get_channel_binding()).target_session_attrs(all.get_target_session_attrs());
         all.get_user().map(|it| one.user(it));
         all.get_password().map(|it| one.password(it));
@@ -177,4 +186,23 @@ fn by_host(all: &Config) -> Vec<Config> {
         one
     };
     (0..hosts.len().max(all.get_hostaddrs().len())).map(of_host).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{SslMode::*, by_host};
+
+    #[test]
+    fn a_server_on_another_machine_needs_tls_unless_the_url_says_otherwise() {
+        for (url, modes) in [
+            ("postgres://db1,127.0.0.1,[::1],localhost/index", &[Require, Prefer, Prefer, Prefer][..]),
+            ("postgres://192.0.2.1/index?sslmode=prefer", &[Require]),
+            ("postgres://localhost/index?hostaddr=192.0.2.1", &[Require]),
+            ("postgres://db1/index?sslmode=disable", &[Disable]),
+            ("postgres:///index?host=/run/postgresql", &[Prefer]),
+        ] {
+            let configs = by_host(&url.parse().unwrap());
+            assert_eq!(Vec::from_iter(configs.iter().map(|it| it.get_ssl_mode())), modes, "{url}");
+        }
+    }
 }

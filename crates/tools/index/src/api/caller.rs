@@ -8,8 +8,6 @@ use std::time::Instant;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, request::Parts};
-use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tollgate_admission::refusal_of_unknown;
 use tollgate_api::{ApiError, Denied, Scope, bearer_token};
 use tollgate_index_store::{Database, Layout, Snapshot, State};
@@ -17,14 +15,11 @@ use tollgate_payment::{Address, PublicKey};
 use tollgate_proto::v1::{Access, access::Level};
 
 use super::waiting::not_complete;
-use super::{Api, database_failed, unavailable};
+use super::{Api, database_failed, tokens, unavailable};
 use crate::present::Moment;
 use crate::{RETRY_AFTER, opening};
 
 const REQUESTS_PER_TOKEN: usize = 256;
-
-/// How many requests each token has under way.
-pub(super) type Quota = Mutex<HashMap<Option<[u8; 32]>, usize>>;
 
 /// An extractor. A handler that takes one runs only for a token that may see the route's `{address}`.
 pub(super) struct Caller {
@@ -35,6 +30,8 @@ pub(super) struct Caller {
     pub is_owner: bool,
     /// No answer is given from a database that has not reached both this epoch and this time.
     pub needed: Moment,
+    /// From this time on, no payment that a restore has lost can be accepted again.
+    pub lost_until_us: u64,
     if_unknown: Denied,
 }
 
@@ -48,11 +45,18 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let Address(owner) =
             Address::parse_or_key(&path["address"]).map_err(|it| bad_address(it.to_string()))?;
         let token = bearer_token(&parts.headers);
-        let token_sha256 = token.map(|it| Sha256::digest(it).into());
+        let token_sha256 = tokens::hash(token);
         let if_unknown = refusal_of_unknown(token.unwrap_or_default(), || true);
-        let under_way = *api.quota.lock().entry(token_sha256).and_modify(|count| *count += 1).or_insert(1);
-        let mut caller =
-            Self { api: api.clone(), owner, token_sha256, is_owner: false, needed: (0, 0), if_unknown };
+        let under_way = api.tokens.begin_request(token_sha256);
+        let mut caller = Self {
+            api: api.clone(),
+            owner,
+            token_sha256,
+            is_owner: false,
+            needed: (0, 0),
+            lost_until_us: 0,
+            if_unknown,
+        };
         if under_way > REQUESTS_PER_TOKEN {
             let why = format!("a token may have {REQUESTS_PER_TOKEN} requests under way");
             return Err(
@@ -61,15 +65,16 @@ impl FromRequestParts<Arc<Api>> for Caller {
         }
         let access = caller.judge().await?;
         (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
+        if access.last_lost_expiry > 0 {
+            caller.lost_until_us = (u64::from(access.last_lost_expiry) + 1) * 1_000_000;
+        }
         Ok(caller)
     }
 }
 
 impl Drop for Caller {
     fn drop(&mut self) {
-        let mut quota = self.api.quota.lock();
-        let left = quota.remove(&self.token_sha256).map_or(0, |count| count - 1);
-        quota.extend((left > 0).then_some((self.token_sha256, left)));
+        self.api.tokens.end_request(self.token_sha256);
     }
 }
 
@@ -77,6 +82,8 @@ impl Caller {
     /// Judges the token, as must be done again after any wait.
     pub async fn judge(&self) -> Result<Access, ApiError> {
         let access = self.access().await.map_err(cluster_failed)?;
+        let is_valid = matches!(access.level(), Level::Owner | Level::Reader | Level::OtherOwner);
+        self.api.tokens.note(self.token_sha256, is_valid);
         let denied = match access.level() {
             Level::Owner | Level::Reader => return Ok(access),
             Level::Unknown => self.if_unknown,

@@ -48,7 +48,7 @@ mod tests {
             level: level.into(),
             holds_for_ms: 100,
             is_for_every_owner,
-            epoch: 0,
+            ..Access::default()
         };
         grants.note(shop, own, asked, access(Level::Owner, false));
         grants.note(auditor, own, asked, access(Level::Reader, true));

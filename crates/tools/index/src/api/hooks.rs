@@ -86,10 +86,12 @@ pub(super) async fn set_webhook(
     let hook = Hook { id, owner: caller.owner, url: url.into(), secret, token_sha256: caller.token_sha256 };
     // The body may have been held back until the token was revoked.
     caller.judge().await?;
-    if !caller.database().set_hook(&hook, MAX_HOOKS, query.revision).await.map_err(change_failed)? {
+    let Some(id) =
+        caller.database().set_hook(&hook, MAX_HOOKS, query.revision).await.map_err(change_failed)?
+    else {
         let why = format!("an owner has at most {MAX_HOOKS} webhooks");
         return Err(ApiError::new(StatusCode::CONFLICT, "too_many_webhooks", why));
-    }
+    };
     let secret = Some(format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(&hook.secret)));
     Ok(Json(Webhook { id: hex::encode(id), url: hook.url, secret, trouble: None }))
 }

@@ -1,52 +1,55 @@
-//! The API's socket.
+//! The API's socket, which is served by the nodes' own server and so has their limits.
 
-use std::net::TcpListener;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
-use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use hyper_util::rt::TokioTimer;
+use tokio::net::TcpListener;
+use tollgate_api::{ApiServer, Limits};
+use tollgate_pki::RenewableCertificate;
 
+use super::ANSWER_WITHIN;
+use super::tokens::Tokens;
 use crate::Settings;
 
-/// A connection that has sent no whole request for this long is closed.
-const HEADERS_WITHIN: Duration = Duration::from_secs(30);
+/// Each request that waits for a payment holds a connection, so the index takes more than a node.
+const CONNECTIONS: usize = 16_384;
 
 pub(crate) struct Listener {
-    socket: TcpListener,
-    tls: Option<RustlsConfig>,
+    socket: std::net::TcpListener,
+    certificate: Option<RenewableCertificate>,
+    limits: Limits,
 }
 
 impl Listener {
     pub async fn bind(settings: &Settings) -> Result<Self> {
-        let (address, mut tls) = (settings.listen, None);
-        if let Some((chain, key)) = settings.tls_certificate.as_ref().zip(settings.tls_key.as_ref()) {
-            let config =
-                RustlsConfig::from_pem_file(chain, key).await.context("cannot read the API's certificate")?;
-            let mut inner = (*config.get_inner()).clone();
-            inner.alpn_protocols = vec![b"http/1.1".into()];
-            tls = Some(RustlsConfig::from_config(inner.into()));
-        }
+        let (address, files) =
+            (settings.listen, settings.tls_certificate.clone().zip(settings.tls_key.clone()));
+        let certificate = files.map(|(chain, key)| RenewableCertificate::load(chain, key));
+        let certificate = certificate.transpose().context("cannot read the API's certificate")?;
         ensure!(
-            tls.is_some() || address.ip().is_loopback() || settings.behind_proxy,
+            certificate.is_some() || address.ip().is_loopback() || settings.behind_proxy,
             "tokens would reach {address} in the clear; give --tls-certificate and --tls-key, or --behind-proxy"
         );
-        let socket = tokio::net::TcpListener::bind(address).await;
-        Ok(Self { socket: socket.with_context(|| format!("cannot listen on {address}"))?.into_std()?, tls })
+        let mut limits =
+            Limits { connections: CONNECTIONS, request_timeout: 2 * ANSWER_WITHIN, ..Limits::default() };
+        if certificate.is_none() {
+            // All clients have the address of the proxy, or of this machine.
+            limits.connections_per_address = CONNECTIONS;
+        }
+        let socket =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { socket: socket.into_std()?, certificate, limits })
     }
 
-    pub async fn serve(self, routes: Router) -> Result<()> {
+    pub(super) async fn serve(self, tokens: Arc<Tokens>, routes: Router) -> Result<()> {
         tracing::info!("serving on {}", self.socket.local_addr()?);
-        let mut server = axum_server::from_tcp(self.socket)?.acceptor(NoDelayAcceptor).http1_only();
-        server.http_builder().http1().timer(TokioTimer::new()).header_read_timeout(HEADERS_WITHIN);
-        let routes = routes.into_make_service();
-        Ok(match self.tls {
-            Some(tls) => {
-                server.acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor)).serve(routes).await
-            }
-            None => server.serve(routes).await,
-        }?)
+        let mut server = ApiServer::new(tokens).without_payments().routes(routes).limits(self.limits);
+        if let Some(certificate) = self.certificate {
+            server = server.tls(certificate.server_config());
+            tokio::spawn(certificate.follow());
+        }
+        server.serve(TcpListener::from_std(self.socket)?, std::future::pending()).await;
+        Ok(())
     }
 }

@@ -9,6 +9,7 @@ mod money;
 pub(crate) mod replies;
 mod request;
 mod statement;
+mod tokens;
 mod waiting;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes, routing::get};
 use futures::future::try_join_all;
 use serde::Serialize;
+use tokio::task::JoinSet;
 use tollgate_api::ApiError;
 use tollgate_client::Client;
 use tollgate_payment::LedgerId;
@@ -28,10 +30,10 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::caller::Quota;
 use self::grants::Grants;
 pub(crate) use self::listener::Listener;
 use self::replies::Complete;
+use self::tokens::Tokens;
 use self::waiting::{MAX_TIMEOUT_S, Progress};
 use crate::{ASK_WITHIN, Index};
 
@@ -44,7 +46,7 @@ struct Api {
     client: Client,
     /// One for each database.
     progress: Vec<Progress>,
-    quota: Quota,
+    tokens: Arc<Tokens>,
     grants: Grants,
 }
 
@@ -86,6 +88,7 @@ enum Failures {
 pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<String>) -> anyhow::Result<()> {
     let progress = Vec::from_iter((0..index.databases.len()).map(|it| Progress::follow(index.clone(), it)));
     let client = Client::new(index.endpoints.clone())?.with_deadline(ASK_WITHIN);
+    let tokens = Arc::new(Tokens::new(index.client.ledger().await?));
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_index))
         .routes(routes!(money::get_balance))
@@ -99,7 +102,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
             index,
             client,
             progress,
-            quota: Quota::default(),
+            tokens: tokens.clone(),
             grants: Grants::default(),
         }))
         .split_for_parts();
@@ -114,7 +117,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn_with_state(Arc::from(origins), around));
-    listener.serve(routes).await
+    listener.serve(tokens, routes).await
 }
 
 /// Bounds a request's time, and lets the pages of these origins read the answer.
@@ -128,9 +131,13 @@ async fn around(State(origins): State<Arc<[String]>>, request: Request, next: Ne
         ];
         allowed.into_response()
     } else {
-        let answer = tokio::time::timeout(ANSWER_WITHIN, next.run(request)).await;
-        answer
-            .unwrap_or_else(|_| unavailable("index_unavailable", "the request took too long").into_response())
+        // An anonymous connection runs while all the others wait, and SQLite may block. So this has a task of its own.
+        let mut task = JoinSet::new();
+        task.spawn(tokio::time::timeout(ANSWER_WITHIN, next.run(request)));
+        match task.join_next().await {
+            Some(Ok(Ok(response))) => response,
+            _ => unavailable("index_unavailable", "the request took too long").into_response(),
+        }
     };
     response.headers_mut().extend(origin.map(|it| (header::ACCESS_CONTROL_ALLOW_ORIGIN, it)));
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));

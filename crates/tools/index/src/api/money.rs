@@ -1,6 +1,6 @@
 //! An owner's balance, coins and payments.
 
-use axum::Json;
+use axum::{Json, http::StatusCode};
 use serde::{Deserialize, Serialize};
 use tollgate_api::ApiError;
 use tollgate_export::show_time;
@@ -116,14 +116,16 @@ pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery
         (page_size(query.limit)?, Pages::of(caller.owner, "coins", query.cursor.as_deref())?);
     caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
     let (mut snapshot, mut next_cursor) = (caller.snapshot().await?, None);
-    // Only the present coins are kept, so each page has its own time, which is no earlier than the last one's.
-    pages.time_in(&mut snapshot).await?;
-    let time_us = snapshot.complete_until_us;
+    let time_us = pages.time_in(&mut snapshot).await?;
     let coins = if let Some(amount) = query.amount {
         enough(&mut snapshot, amount.get()).await.map_err(database_failed)?
     } else {
         let last = pages.place().map(|(coin, amount)| Input { coin, owner: caller.owner, amount });
-        let mut coins = snapshot.coins(last, limit + 1).await.map_err(database_failed)?;
+        let coins = snapshot.coins_at(time_us, last, limit + 1).await.map_err(database_failed)?;
+        let mut coins = coins.ok_or_else(|| {
+            let why = "too many of the owner's coins have changed since the first page; start again without a cursor";
+            ApiError::new(StatusCode::CONFLICT, "cursor_too_old", why).at_field("cursor")
+        })?;
         let place = last_before_more(&mut coins, limit).map(|it| (it.coin, it.amount));
         next_cursor = pages.next(&mut snapshot, time_us, place).await?;
         coins
@@ -200,6 +202,8 @@ pub(super) struct Payments {
     next_cursor: Option<String>,
     /// If the index began from an export, it has no payment at or below this timestamp. Otherwise it is zero.
     start_us: Number,
+    /// A payment that a restore has lost may yet be accepted again, while `complete_until_us` is below this.
+    lost_until_us: Number,
     #[serde(flatten)]
     complete: Complete,
 }
@@ -247,7 +251,13 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
             caller.judge().await?;
         }
         let payments = entries.iter().take(limit as usize).map(Payment::from).collect();
-        return Ok(Json(Payments { payments, next_cursor, start_us: state.start_us.into(), complete }));
+        return Ok(Json(Payments {
+            payments,
+            next_cursor,
+            start_us: state.start_us.into(),
+            lost_until_us: caller.lost_until_us.into(),
+            complete,
+        }));
     }
 }
 

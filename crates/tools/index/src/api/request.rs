@@ -74,8 +74,9 @@ pub(super) fn known(time_us: u64, state: &State, field: &str) -> Result<u64, Api
         return Ok(time_us);
     }
     let why = format!(
-        "this index began from an export, and knows only the time after {}",
-        show_time(state.start_us)
+        "this index began from an export, and knows only the time after {}; begin at {} or later",
+        show_time(state.start_us),
+        state.start_us + 1
     );
     Err(ApiError::new(StatusCode::BAD_REQUEST, "before_start", why).at_field(field))
 }

@@ -1,13 +1,13 @@
 //! Statements: the payments of a period, between an opening and a closing balance.
 
-use axum::Json;
 use axum::body::Body;
 use axum::http::Version;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONNECTION, CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tollgate_api::ApiError;
+use tollgate_api::{AnonymousConnection, ApiError};
 use tollgate_export::show_time;
 use tollgate_index_store::{Entry, Page, Position, Totals};
 use tollgate_payment::Address;
@@ -113,6 +113,7 @@ pub(super) async fn get_statement(
 pub(super) async fn get_statement_csv(
     mut caller: Caller,
     version: Version,
+    anonymous: Option<Extension<AnonymousConnection>>,
     Query(query): Query<StatementQuery>,
 ) -> Result<Response, ApiError> {
     if query.limit.is_some() || query.cursor.is_some() {
@@ -142,7 +143,9 @@ pub(super) async fn get_statement_csv(
         Ok::<_, ApiError>(rest.next(&caller).await?.map(|rows| (rows, (caller, rest))))
     });
     let body = stream::iter([Ok(head)]).chain(rest).map(|it| it.map_err(|error| format!("{error:?}")));
-    Ok((headers, length, Body::from_stream(body)).into_response())
+    // A token's first request comes on an anonymous connection, which could be displaced amid a long download.
+    let close = anonymous.inspect(|it| it.lift()).map(|_| [(CONNECTION, "close")]);
+    Ok((headers, length, close, Body::from_stream(body)).into_response())
 }
 
 /// What is left of a statement's CSV. The cursor fixes its moment, so it is the same each time that it is read.

@@ -6,7 +6,7 @@ use reqwest::{RequestBuilder, header::CONTENT_TYPE};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tollgate_export::show_time;
-use tollgate_index_store::{Event, Hook};
+use tollgate_index_store::{Event, Round};
 use tollgate_payment::Address;
 use utoipa::ToSchema;
 
@@ -37,7 +37,11 @@ struct Data {
 }
 
 /// Every attempt has the same ID and body, and a new signature.
-pub(super) fn sign(request: RequestBuilder, hook: &Hook, event: &Event) -> RequestBuilder {
+pub(super) fn sign(
+    request: RequestBuilder,
+    Round { hook, rival_secrets, .. }: &Round,
+    event: &Event,
+) -> RequestBuilder {
     let (kind, time_us, payment, cut_us) = match event {
         Event::Payment(it) if it.received() > 0 => {
             ("payment.received", it.timestamp_us, Some(it.into()), None)
@@ -53,12 +57,15 @@ pub(super) fn sign(request: RequestBuilder, hook: &Hook, event: &Event) -> Reque
         hex::encode(&Sha256::new_with_prefix(hook.id).chain_update(&body).finalize()[..16])
     );
     let sent_s = now_us() / 1_000_000;
-    let mut signer = Hmac::<Sha256>::new_from_slice(&hook.secret).expect("HMAC takes any key");
-    signer.update(format!("{id}.{sent_s}.{body}").as_bytes());
+    let signatures = Vec::from_iter([&hook.secret].into_iter().chain(rival_secrets).map(|secret| {
+        let mut signer = Hmac::<Sha256>::new_from_slice(secret).expect("HMAC takes any key");
+        signer.update(format!("{id}.{sent_s}.{body}").as_bytes());
+        format!("v1,{}", BASE64_STANDARD.encode(signer.finalize().into_bytes()))
+    }));
     request
         .header("webhook-id", id)
         .header("webhook-timestamp", sent_s)
-        .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signer.finalize().into_bytes())))
+        .header("webhook-signature", signatures.join(" "))
         .header(CONTENT_TYPE, "application/json")
         .body(body)
 }

@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use reqwest::{Client, StatusCode, Url};
 use tokio::time::{sleep, timeout};
-use tollgate_index_store::{Delivery, Hook, Outcome, Round};
+use tollgate_index_store::{Delivery, Outcome, Round};
 use tollgate_proto::v1::access::Level;
 
 pub(crate) use self::guard::Guard;
@@ -93,7 +93,7 @@ async fn send_round(index: &Index, client: &Client, round: &Round) -> Outcome {
         Ok(url) => url,
         Err(error) => return retries::without_sending(round, error.to_string(), now_us()),
     };
-    let sent = join_all(round.deliveries.iter().map(|it| send(client, url.clone(), &round.hook, it))).await;
+    let sent = join_all(round.deliveries.iter().map(|it| send(client, url.clone(), round, it))).await;
     let errors = sent.into_iter().map(|it| Some(it.err()?.root_cause().to_string()));
     retries::after_sending(round, errors.collect(), now_us())
 }
@@ -113,9 +113,9 @@ async fn destination(index: &Index, Round { hook, epoch, .. }: &Round) -> Result
     index.guard.check(&hook.url)
 }
 
-async fn send(client: &Client, url: Url, hook: &Hook, delivery: &Delivery) -> Result<()> {
+async fn send(client: &Client, url: Url, round: &Round, delivery: &Delivery) -> Result<()> {
     let mut answer =
-        message::sign(client.post(url), hook, &delivery.event).timeout(ANSWER_WITHIN).send().await?;
+        message::sign(client.post(url), round, &delivery.event).timeout(ANSWER_WITHIN).send().await?;
     let status: StatusCode = answer.status();
     // A short body is read only so that the connection can be used again.
     _ = timeout(POLL_EVERY, answer.chunk()).await;

@@ -35,6 +35,8 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     assert!(coins.len() == 2 && kept.iter().all(|id| coins.iter().any(|it| it["coin"] == *id)), "{coins:?}");
     let told = async || receiver.accepted().into_iter().find(|(_, it)| it["type"] == "ledger.restored");
     eventually("word of the restore", told).await;
+    let lost_until_us = number(&index.api.get(alice, "payments").await.unwrap()["lost_until_us"]);
+    assert!(lost_until_us > i128::from(disaster.parent.id().expiry().0) * 1_000_000);
 
     new.accept_all(&[disaster.parent.clone(), disaster.orphan.clone()]).await;
     assert_eq!(balance(&index, alice).await, 1120);
