@@ -16,7 +16,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | An old node that wakes can still break an epoch that 1.0.0 ended. | [the changelog](../CHANGELOG.md) |
 | `archive-checked` has no checksum, so damage that leaves it well formed could admit a fork. | `archiver/src/known_stores.rs` |
 | If `move-archive` cannot reach the old stores, cut-off nodes that hold most of the directory can still archive into them. | [manual](../docs/deployment.md) |
-| A long-lived Rust client's payments can expire after its machine has slept. | `client/src/clock.rs` |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security
@@ -44,4 +43,3 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
-| The Rust client may give up a large batch on a narrow link, since its window counts requests and not bytes. | `client/src/dispatch/pool.rs` |

@@ -134,8 +134,3 @@ def test_look_ups_blame_a_sound_archive():
 def test_alarms_and_probes_mislead(scene):
     with known_bug("alarms-and-probes-mislead", SHOWN):
         play(scene)
-
-
-def test_wallet_follows_a_slow_clock():
-    with known_bug("wallet-follows-a-slow-clock", SHOWN):
-        play("slow_clock_after_a_restore")

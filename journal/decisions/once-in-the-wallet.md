@@ -1,6 +1,6 @@
 # Copies of a wallet do a thing once, by spending one coin
 
-- **Decision:** A refund, a request's payment and an invoice's receipt each spend an *anchor*, a coin that all copies choose alike after a complete search.
+- **Decision:** A refund, a request's payment and an invoice's receipt each spend an *anchor*, a coin that all copies choose alike.
 - **Status:** It stands.
 - **Key figure:** Two tills took one coin twice for 10 of 40 invoices before, and for none of 40 after.
 - **What lost:** A lock by `Reserve`, and letting the earlier of two receipts win. We built neither.
@@ -11,34 +11,33 @@ Each of these commands read the past and then paid, from coins of its own choice
 
 ## The rule
 
-1. Read the key's feed until every shard has passed the present, and all the key's payments that were read. That gives the key's state at one moment of the call.
-2. If that state shows the thing done, refuse. If the search did not end, say "not known".
+1. Read the key's feed, to the present if possible. That gives the key's state at one moment, the *trail*. Add this folder's own later payments.
+2. If those show the thing done, refuse. If the search did not end, say "not known", unless an earlier one ended in this epoch and the anchor is known and unspent.
 3. Otherwise pay, with the anchor among the inputs. If a rival has spent an input, go back to 1.
 
-The anchor is a preferred coin while that is unspent, and otherwise the main key's oldest coin, by timestamp and then by ID. A refund prefers its payment's first coin. A receipt prefers the first coin that was paid for its invoice, and also spends the anchor of its payment's refunds. A request has no preferred coin.
+A refund's anchor is its payment's first coin while that is unspent, and otherwise the main key's oldest coin, by timestamp and then by ID. Python can find that from the index.
+
+The anchor of requests and receipts is the *head*, the coin of the lowest rank. A coin's rank is its timestamp and ID, but a payment's first output to the key inherits the lowest rank of the key's inputs. A receipt also spends the anchor of its payment's refunds.
 
 ## Why it is safe
 
-Every new coin is younger than those of a finished search, so a coin stays the anchor until it is spent.
-Suppose that A and B are both accepted, A first, and that B's search did not show A. Just before A was accepted, both anchors were unspent, so each was still the anchor. They were thus one coin, which A and B cannot both spend.
-
-A sale's coin is usually unspent when it is received. Its receipt then spends only that coin, so tills do not hold each other up.
-
-An invoice that is paid only at [its own key](invoices.md) has no preferred coin, and may get one at any moment. Its receipt counts only if a second search shows that it still has none. Otherwise the call makes another receipt.
+Every coin beyond a trail is younger than those in it, or inherits its rank from one of them. So an anchor stays the anchor until it is spent, and every coin that ranks below it was spent by a payment that the copy knows.
+Suppose that A and B are both accepted, and neither's copy knew of the other. Each spent its anchor, so neither anchor ranks below the other. Of two coins with one rank, the later descends from the payment that spent the earlier, which its copy would have known. So they are one coin, which A and B cannot both spend.
 
 A restore makes spent coins unspent, so the argument [does not reach across one](../open-bugs/restore-forgets-a-receipt.md).
 
-We checked the rule on real processes, and not in a model: `copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_restore` runs random commands from five copies.
+We checked the rule on real processes, and not in a model: `copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_restore` runs random commands from five copies. `copies_do_nothing_twice_while_the_feed_comes_and_goes` does so against a ledger in memory, mostly without the feed.
 
 ## What lost
 
 - **`Reserve`.** A copy that is killed would hold its lock until its payment expired, five minutes later. A token has only 1,024 keys in a shard, a restore forgets them all, and Python's client has no such call. The search would still be needed, since locks expire.
+- **A search to the present before every command.** We built that first, and [any outage stopped it](../fixed-bugs/wallet-stopped-by-an-outage.md).
 - **The earlier receipt wins.** That needs no anchor, but a second search before every success, during which a kill leaves the invoice in doubt. It cannot work for refunds, whose losers would have paid.
 
 ## What it costs
 
-- These three commands need the `feed` scope and a search that reaches the present. On a ledger that is busier than `feed_rate` allows, they say "not known". `refund` used to ask the index, and the other two needed no search.
-- They need every shard, and the archive too unless the wallet has read all that is archived. An independent tester (a model) showed both, and that a default token no longer does. If the key has just paid or been paid, they wait up to about a second for idle shards to log their time. In five sales in a row against `tollgate up`, on a very busy machine, `pay` took 196 to 585 ms where it had taken 95 to 306, and `receive` 445 to 686 ms where it had taken 170 to 346.
-- A payment may have one more input. Copies that need the oldest coin at once take turns.
+- These three commands need [one complete search](../open-bugs/wallet-needs-a-complete-search.md), and the feed again whenever another copy has spent the anchor. `refund` used to ask the index, and the other two needed no search.
+- If the key has just paid or been paid, they wait up to about a second for idle shards to log their time. In five sales in a row against `tollgate up`, on a very busy machine, `pay` took 196 to 585 ms where it had taken 95 to 306, and `receive` 445 to 686 ms where it had taken 170 to 346.
+- A payment may have one more input. Copies that pay requests or take invoices at once take turns.
 - A wallet of an earlier release reads the feed from the beginning, once. Its file now also keeps each of the key's payments that has a reference.
 - Python's `refund` lists all the owner's coins, and once the payment's own coin is spent, reads the history back to the oldest.

@@ -1,16 +1,12 @@
-# A wallet that cannot search the feed pays no request and takes no invoice
+# A wallet that has never searched the feed pays no request and takes no invoice
 
 - **Found by:** an independent tester of the wallet's fixes (a model).
-- **Outcome:** Not fixed. It is the price of [doing those things once](../decisions/once-in-the-wallet.md). Release 1.0.0 went on, and could pay or deliver twice.
-- **Test:** `a_wallet_that_cannot_search_pays_a_request`, which is expected to fail. It shows the case of the token.
-- **Still open:** `wallet pay REQUEST`, `receive --invoice` and `refund` say "not known" while any shard or the archive is down, or if the token lacks `feed`.
+- **Outcome:** [Fixed for outages.](../fixed-bugs/wallet-stopped-by-an-outage.md) No fix in the wallet is possible for the rest. Release 1.0.0 went on, and could pay or deliver twice.
+- **Test:** `a_wallet_that_has_never_searched_pays_a_request`, which is expected to fail.
+- **Still open:** `wallet pay REQUEST`, `receive --invoice` and `refund` say "not known" until a search has found one of the wallet's coins, so they never work with only a token that lacks `feed`.
 
-## The cause
+## Why it stays
 
-Only the feed can show that no copy of the wallet has done the thing already, and a copy's payment may be on any shard. A wallet reads the feed only while a command runs, so its cursor soon lies in the archive.
+Take two copies of an empty wallet, and tell each of another coin. Without the feed, neither can learn of the other's. If both pay one request, their payments share no coin, and the ledger keeps nothing else by which they could conflict, since a reservation expires. Each copy sees just what it would see if it were alone. So either both pay, or a wallet that is alone refuses too.
 
-## What could fix it
-
-Going on without a search would bring the double payments back. The index has the same facts, and needs no archive once it has caught up, so a search through the index could ride out the archive's outages. We have not tried that. It would still need every shard, and the `feed` scope.
-
-`pay ADDRESS AMOUNT --reference TEXT` works meanwhile.
+Nodes could let whoever proves that it holds a key read that key's feed. That would give every paying token a reader's share of the nodes, which operators now grant by the `feed` scope, so we have not done it.

@@ -72,7 +72,8 @@ func Transfer(inputs []Coin, outputs []Output, expiry time.Time) Draft {
 	if len(outputs) > maxOutputsThatFollow {
 		placement = Scatter
 	}
-	return Draft{Placement: placement, Nonce: rand.Uint64(), Expiry: expiry, Inputs: inputs, Outputs: outputs}
+	// A larger nonce marks a wallet's receipt.
+	return Draft{Placement: placement, Nonce: rand.Uint64N(1 << 40), Expiry: expiry, Inputs: inputs, Outputs: outputs}
 }
 
 // Mint makes new money. Each call gives another mint, since the nonce is random.

@@ -156,7 +156,8 @@ export class SignedPayment {
 
 function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions) {
   const { expiry, reference = "" } = options;
-  const nonce = options.nonce ?? randomBytes(8).readBigUInt64BE();
+  // A transfer's nonce has 40 bits, since a larger one marks a wallet's receipt.
+  const nonce = options.nonce ?? BigInt.asUintN(kind === "transfer" ? 40 : 64, randomBytes(8).readBigUInt64BE());
   const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
 }

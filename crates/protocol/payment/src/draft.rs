@@ -22,10 +22,13 @@ pub struct Draft {
     pub reference: Vec<u8>,
 }
 
+/// What a new transfer draws its nonce from. Larger ones mark a wallet's receipts.
+pub const RANDOM_NONCES: std::ops::Range<u64> = 0..1 << 40;
+
 impl Draft {
     /// A new transfer, with a random nonce. It is placed with its first input, unless it has very many outputs.
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
-        Self { nonce: rand::random(), ..Self::repeatable_transfer(inputs, outputs) }
+        Self { nonce: rand::random_range(RANDOM_NONCES), ..Self::repeatable_transfer(inputs, outputs) }
     }
 
     /// A transfer with a nonce of zero, such as a sweep's link. The same arguments and expiry give the same payment,

@@ -26,7 +26,7 @@ mod signed;
 mod verify;
 
 pub use address::Address;
-pub use draft::Draft;
+pub use draft::{Draft, RANDOM_NONCES};
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};

@@ -281,7 +281,7 @@ async fn the_coins_of_invoice_keys_are_kept_received_and_spent() {
 }
 
 #[tokio::test]
-async fn a_wallet_that_cannot_search_pays_a_request() {
+async fn a_wallet_that_has_never_searched_pays_a_request() {
     let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = format!(
@@ -299,5 +299,6 @@ async fn an_invoice_can_be_named_by_its_payers_key() {
     let name = bob.key().public();
     let sale = bob.run(&format!("pay {} 1000 --reference {name}", shop.address("address")));
     let receive = format!("receive {} --invoice {name}", told(&sale["coins"][0]));
-    known_bug("payment-that-looks-like-a-receipt", "no new payment", || _ = shop.run(&receive));
+    shop.run(&receive);
+    shop.run(&format!("refund {}", sale["id"].as_str().unwrap()));
 }

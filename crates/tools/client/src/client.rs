@@ -18,6 +18,7 @@ use tollgate_payment::{
 use crate::calls::{Calls, Trouble};
 use crate::clock::ExpiryClock;
 use crate::dispatch::{Dispatcher, Policy, USUAL_LINKS, backoff, spread_order};
+use crate::present::id_at;
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, Error, TryError};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +48,13 @@ pub enum PaymentState {
     /// The ledger lacks it, but may have accepted it before a restore. Send the same bytes again. Only once it is
     /// absent `for_good` is it safe to sign again.
     MaybeLost { for_good: bool },
+}
+
+impl PaymentState {
+    /// Whether the ledger lacks the payment for good.
+    pub(crate) fn is_gone(self) -> bool {
+        matches!(self, Self::MaybeLost { for_good: true } | Self::Expired)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,6 +134,18 @@ impl Client {
 
     /// The expiry for a payment that is signed now. It also consults a node's clock, in case this machine's is wrong.
     pub async fn expiry(&self) -> Result<Expiry, Error> {
+        // A covered parent is lost for good before its expiry. Only of a made-up ID does that show the ledger's time.
+        if let Some(lost) = self.shared.clock.take_lost() {
+            let made_up = id_at(lost.prefix()).with_expiry(lost.expiry());
+            if self
+                .with_deadline(self.timeouts.patience)
+                .status(made_up)
+                .await
+                .is_ok_and(PaymentState::is_gone)
+            {
+                self.shared.clock.heard_expired(lost.expiry());
+            }
+        }
         loop {
             if let Some(now) = self.shared.clock.now(SystemTime::now()) {
                 return Ok(now.checked_add(self.lifetime).map_or(Expiry::MAX, Expiry::at));
@@ -153,11 +173,9 @@ impl Client {
     /// Submits a payment. `Ok` means that it is accepted, for good. This never signs anything, so however late it is
     /// called again, the payment happens once.
     pub async fn submit(&self, payment: &SignedPayment) -> Result<(), Error> {
-        let outcome = self.submit_bytes(payment.bytes().clone()).await;
-        if outcome.as_ref().is_err_and(Error::is_expired) {
-            self.heard_expired(payment.payment().expiry());
-        }
-        outcome
+        self.submit_bytes(payment.bytes().clone())
+            .await
+            .inspect_err(|error| self.learn_time(payment.id(), error))
     }
 
     /// Submits a payment that was encoded elsewhere.
@@ -282,8 +300,13 @@ impl Client {
         Ok(asked_for.max(backoff(failures)).mul_f64(rand::random_range(1.0..1.5)))
     }
 
-    pub(crate) fn heard_expired(&self, expiry: Expiry) {
-        self.shared.clock.heard_expired(expiry);
+    /// Notes what a payment's failure says of the ledger's time.
+    pub(crate) fn learn_time(&self, payment: PaymentId, error: &Error) {
+        if error.is_expired() {
+            self.shared.clock.heard_expired(payment.expiry());
+        } else if error.is_maybe_lost() {
+            self.shared.clock.heard_lost(payment);
+        }
     }
 
     pub(crate) fn in_use(&self) -> usize {

@@ -10,12 +10,14 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use tollgate_payment::Expiry;
+use tollgate_payment::{Expiry, PaymentId};
 
 /// A clock counts as slow when it is this far behind the ledger. Good clocks differ by less.
 const TOLERANCE: Duration = Duration::from_secs(10);
 /// While a node's clock is followed in place of this machine's, it is read again this often, in case it has been set.
 const NODE_READING_LIFE: Duration = Duration::from_secs(10);
+/// If this machine's clock gains this much on the monotonic one, it has slept or been set. A node tells which.
+const JUMP: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct ExpiryClock(Mutex<ClockReadings>);
@@ -23,6 +25,10 @@ pub(crate) struct ExpiryClock(Mutex<ClockReadings>);
 #[derive(Debug, Default)]
 struct ClockReadings {
     node: Option<Reading>,
+    /// This machine's clock when the node's reading was first used.
+    own: Option<Reading>,
+    /// A payment that was rejected as `maybe_lost`, which may stand for `expired`.
+    lost: Option<PaymentId>,
     /// The latest expiry that the ledger is known to have passed.
     passed: Expiry,
     /// A lower bound on the ledger's time, derived from `expired` answers. It is too high if the ledger's time has
@@ -51,6 +57,9 @@ impl ExpiryClock {
     /// `None` if a node's clock must be read first.
     pub fn now(&self, own: SystemTime) -> Option<SystemTime> {
         let mut readings = self.readings();
+        if own > readings.own.get_or_insert(Reading { time: own, taken: Instant::now() }).now() + JUMP {
+            return None;
+        }
         let floor = readings.floor.map_or(SystemTime::UNIX_EPOCH, Reading::now);
         let is_plausible = |time: &SystemTime| *time + TOLERANCE >= floor;
         let node =
@@ -65,7 +74,17 @@ impl ExpiryClock {
     }
 
     pub fn heard_node(&self, unix_s: u32) {
-        self.readings().node = Some(Reading::new(unix_s.into()));
+        let mut readings = self.readings();
+        (readings.node, readings.own) = (Some(Reading::new(unix_s.into())), None);
+    }
+
+    pub fn heard_lost(&self, payment: PaymentId) {
+        let lost = &mut self.readings().lost;
+        *lost = lost.iter().copied().chain([payment]).max_by_key(PaymentId::expiry);
+    }
+
+    pub fn take_lost(&self) -> Option<PaymentId> {
+        self.readings().lost.take()
     }
 
     /// The node's clock is read again too, since it may have been set, or this machine may have slept.
@@ -73,7 +92,7 @@ impl ExpiryClock {
         let mut readings = self.readings();
         let floors = readings.floor.into_iter().chain([Reading::new(expiry.0.into())]);
         let (passed, floor) = (readings.passed.max(expiry), floors.max_by_key(|floor| floor.now()));
-        *readings = ClockReadings { node: None, passed, floor };
+        *readings = ClockReadings { node: None, passed, floor, ..*readings };
     }
 
     fn readings(&self) -> std::sync::MutexGuard<'_, ClockReadings> {
@@ -115,8 +134,11 @@ mod tests {
 
     /// Makes every reading older, as if the monotonic clock had run on.
     fn pass(clock: &ExpiryClock, seconds: u32) {
-        let ClockReadings { node, floor, .. } = &mut *clock.readings();
-        node.iter_mut().chain(floor).for_each(|it| it.taken -= Duration::from_secs(seconds.into()));
+        let ClockReadings { node, own, floor, .. } = &mut *clock.readings();
+        node.iter_mut()
+            .chain(own)
+            .chain(floor)
+            .for_each(|it| it.taken -= Duration::from_secs(seconds.into()));
     }
 
     /// How far ahead the client counts from, given its own right clock and a node that is asked if need be.
@@ -148,6 +170,14 @@ mod tests {
         pass(&clock, 60);
         clock.heard_node(TRUE + YEAR);
         assert_eq!(minutes_ahead(&clock, TRUE + lead + 60, TRUE + YEAR), 0);
+    }
+
+    #[test]
+    fn a_node_is_asked_again_after_this_machine_has_slept() {
+        let clock = ExpiryClock::default();
+        for now in [TRUE, TRUE + 3600] {
+            assert_eq!(minutes_ahead(&clock, now, now), 0);
+        }
     }
 
     #[test]

@@ -296,12 +296,10 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                 ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                     let before = Swept { head: self.window[position].0.payment().input(0), links: tag };
                     let error = Error::Rejected(rejection);
+                    self.client.learn_time(self.window[position].0.id(), &error);
                     // This error is final only if all earlier links turn out to be accepted. Otherwise the error of an
                     // earlier link replaces it.
-                    self.ending = Some(Err(if error.is_expired() {
-                        self.client.heard_expired(self.window[position].0.payment().expiry());
-                        SweepError::Expired(before)
-                    } else if error.is_maybe_lost() {
+                    self.ending = Some(Err(if error.is_expired() || error.is_maybe_lost() {
                         SweepError::Expired(before)
                     } else {
                         SweepError::Stopped(before, error)

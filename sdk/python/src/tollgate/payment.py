@@ -125,7 +125,8 @@ class Payment:
         """Follows its first input, unless it is a wide payout."""
         outputs = tuple(outputs)
         placement = Placement.SCATTER if len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW else Placement.FOLLOW
-        nonce = _or_random(nonce, expiry)
+        # A larger nonce marks a wallet's receipt.
+        nonce = _or_random(nonce, expiry, bits=40)
         return cls(
             Kind.TRANSFER, placement, tuple(inputs), outputs, nonce, reference, expiry=_or_default(expiry)
         )
@@ -313,10 +314,10 @@ def _or_default(expiry: int | None) -> int:
     return int(time.time()) + DEFAULT_LIFETIME_S if expiry is None else expiry
 
 
-def _or_random(nonce: int | None, expiry: int | None) -> int:
+def _or_random(nonce: int | None, expiry: int | None, bits: int = 64) -> int:
     if nonce is not None and expiry is None:
         raise ValueError("a nonce alone does not make a payment safe to repeat: give the same expiry too")
-    return secrets.randbits(64) if nonce is None else nonce
+    return secrets.randbits(bits) if nonce is None else nonce
 
 
 def _check_holding(owner: str, amount: int) -> None:

@@ -276,3 +276,21 @@ async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
     shop.run(&format!("refund {id} 5"));
     till.refuses(&format!("receive {id}:1 5"), "refunds have left 0");
 }
+
+#[tokio::test]
+async fn wallets_that_have_searched_once_go_on_without_the_feed() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    [&shop, &bob].iter().for_each(|it| assert_eq!(it.run("balance --deadline 90")["complete"], true));
+    let (till, backup, blind) =
+        (shop.copy("till", ""), bob.copy("backup", ""), issue(&cluster, "blind --scope pay"));
+    let blind = format!("{blind} --deadline 90");
+    for name in ["a", "b"] {
+        let pay = format!("pay {} {blind}", shop.address(&format!("address --invoice {name} --due 25")));
+        let coin = told(&bob.run(&pay)["coins"][0]);
+        backup.refuses(&pay, "not known");
+        let receive = format!("receive {coin} --invoice {name} {blind}");
+        shop.run(&receive);
+        till.refuses(&receive, "not known");
+    }
+}

@@ -297,7 +297,7 @@ impl<P: Purpose> Dispatcher<P> {
         for endpoint in 0..self.pool.peers.len() {
             if self.pool.is_hung(now, endpoint) {
                 self.pool.peers[endpoint].silences += 1;
-                self.fail(endpoint, ConnectionError::silent());
+                self.time_out(endpoint);
             }
         }
         self.pool.tend_router(now, self.calls_made);
@@ -392,7 +392,7 @@ impl<P: Purpose> Dispatcher<P> {
             // The last endpoint is kept, since the fault may lie with this machine or with the whole network.
             LinkEvent::Unresponsive => {
                 if self.pool.is_balanced && self.pool.balancer.has_other_than(Instant::now(), endpoint) {
-                    self.fail(endpoint, ConnectionError::silent());
+                    self.time_out(endpoint);
                 }
             }
             LinkEvent::Ended(error) => self.fail(endpoint, error),
@@ -477,6 +477,17 @@ impl<P: Purpose> Dispatcher<P> {
             false => backoff(call.place.failures).max(retry.after()),
         };
         backlog.defer(at + pause.mul_f64(jitter), call.place);
+    }
+
+    /// Gives up a link for its silence.
+    fn time_out(&mut self, endpoint: usize) {
+        let sizes = self.calls.iter().filter_map(|(_, call)| match (&call.request, call.out) {
+            (ClientRequest::Submit(payment), Some((at, ..))) if at == endpoint => Some(payment.len()),
+            _ => None,
+        });
+        let [payments, _] = &mut self.pool.peers[endpoint].windows;
+        payments.time_out(sizes.sum());
+        self.fail(endpoint, ConnectionError::silent());
     }
 
     /// Closes the endpoint's link, and makes the requests that are out on it due again.

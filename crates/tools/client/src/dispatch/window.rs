@@ -23,6 +23,7 @@ const QUEUEING: Duration = Duration::from_millis(150);
 const OVERTAKEN_BY: Duration = Duration::from_millis(200);
 /// A window that has let nothing pass for so long lets so many requests pass, to find out whether they overtake.
 const TRICKLE: (Duration, usize) = (Duration::from_millis(200), 16);
+const BYTES_THAT_FILL_NO_LINK: usize = 16 << 10;
 
 /// Names the batch in which a request was sent.
 pub(super) type BatchNumber = u64;
@@ -77,7 +78,7 @@ impl Window {
     pub fn has_room(&self, now: Instant) -> bool {
         let refused = if self.was_just_cut(now) { self.refused_since_cut } else { 0 };
         let trickles = |(sent, count)| match now == sent {
-            true => self.may_trickle && count < TRICKLE.1,
+            true => self.may_trickle && count < TRICKLE.1.min(self.size),
             false => now >= sent + TRICKLE.0,
         };
         self.counted + refused < self.size || self.latest.is_some_and(trickles)
@@ -135,6 +136,13 @@ impl Window {
             self.first += 1;
         }
         self.first_counted = self.first_counted.max(self.first);
+    }
+
+    /// Notes that the open requests, whose payments have this size, got no answer in time. They may have filled a narrow link.
+    pub fn time_out(&mut self, bytes: usize) {
+        if bytes > BYTES_THAT_FILL_NO_LINK {
+            self.size = (self.counted.min(self.size) / 4).max(1);
+        }
     }
 
     /// Forgets the open requests, since their link is gone.

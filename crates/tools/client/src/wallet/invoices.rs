@@ -2,7 +2,7 @@
 
 use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentRequest};
 
-use super::once::is_gone;
+use super::trail::FirstCoin;
 use super::{Wallet, WalletError, WalletEvent};
 use crate::{CoinState, Error, FoundPayment, PaymentState};
 
@@ -14,13 +14,12 @@ pub(super) struct Offer {
     parent: Option<Payment>,
     /// All that the parent pays to the main key. At an invoice's key only this coin counts, since no search finds others.
     pub paid: u64,
-    /// The parent's first coin at the main key.
-    pub first_coin: Option<Input>,
+    pub first_coin: Option<FirstCoin>,
 }
 
 impl Wallet {
     /// `amount` is needed if the request names none. A request that names one is paid only once, by all copies of the
-    /// wallet together, so paying it needs a complete [search](Wallet::search).
+    /// wallet together, so paying it begins with a [search](Wallet::search).
     pub async fn pay_request(
         &mut self,
         request: &PaymentRequest,
@@ -40,14 +39,15 @@ impl Wallet {
         self.refuse_if_in_doubt()?;
         let deadline = self.deadline();
         loop {
-            let search = self.catch_up().await?;
+            let search = self.search_for(amount.get(), |trail| [trail.head()]).await?;
             let earlier = self.earlier(request.reference()).await?;
             match earlier.iter().filter(|it| it.outputs.contains(&payee)).max_by_key(|it| it.is_on_ledger) {
                 Some(paid) if paid.is_on_ledger => return Err(WalletError::AlreadyPaid(paid.id)),
                 Some(lost) => return Err(WalletError::MayReturn(lost.id)),
                 None => search.require()?,
             }
-            if let Some(payment) = self.pay_from_anchor(None, payee, request.reference(), deadline).await? {
+            let head = self.holdings.trail.head();
+            if let Some(payment) = self.pay_from_anchor(head, payee, request.reference(), deadline).await? {
                 return Ok(payment);
             }
         }
@@ -57,7 +57,7 @@ impl Wallet {
     /// any refunds. For an invoice, the other coins of its payment count too. It never succeeds for the wallet's change.
     ///
     /// It succeeds at most once for a coin in this folder, and once for an invoice in all copies of the wallet together.
-    /// Taking an invoice needs a complete [search](Wallet::search), and pays the coin to the wallet itself.
+    /// Taking an invoice begins with a [search](Wallet::search), and pays the coin to the wallet itself.
     pub async fn receive(
         &mut self,
         coin: CoinId,
@@ -80,9 +80,9 @@ impl Wallet {
         }
         let Some(invoice) = invoice else {
             // A refund spends the payment's first coin, if nothing else has.
-            let first_coin = offer.first_coin.unwrap_or(offer.coin);
+            let first_coin = offer.first_coin.map_or(offer.coin, |it| it.coin);
             if !matches!(self.client.coin(first_coin).await?, CoinState::Unspent(_)) {
-                self.catch_up().await?.require()?;
+                self.search_for(0, |trail| [trail.refund_anchor(offer.first_coin)]).await?.require()?;
             }
             self.refuse_if_refunded(&offer, due).await?;
             self.keep_offer(&offer, None)?;
@@ -97,7 +97,7 @@ impl Wallet {
                     self.keep_offer(&offer, Some(invoice))?;
                     return Err(WalletError::InvoiceTaken(first));
                 }
-                state if is_gone(state) => lost = Some(first),
+                state if state.is_gone() => lost = Some(first),
                 _ => return Err(WalletError::MayReturn(first.payment)),
             }
         }
@@ -195,17 +195,19 @@ impl Wallet {
             }
             break;
         }
-        let parent = match self.client.payment(id.payment).await {
-            Ok(FoundPayment::Accepted { signed, .. }) => Some(signed.into_payment()),
+        let (parent, first_coin) = match self.client.payment(id.payment).await {
+            Ok(FoundPayment::Accepted { signed, timestamp_us }) => {
+                let first_coin = FirstCoin::of(self.owner(), signed.payment(), timestamp_us);
+                (Some(signed.into_payment()), first_coin)
+            }
             Ok(_) => return Err(WalletError::SpentOrMissing),
             // A token for the main key does not cover a payment to an invoice's key.
-            Err(Error::Denied(_)) if unspent.is_none_or(|coin| coin.owner != self.owner()) => None,
+            Err(Error::Denied(_)) if unspent.is_none_or(|coin| coin.owner != self.owner()) => (None, None),
             Err(error) => return Err(error.into()),
         };
         let made = || parent.iter().flat_map(Payment::coins);
         let is_real = |coin: &Input| made().any(|it| it == *coin) || self.was_offered(*coin);
         let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
-        let first_coin = made().find(|it| it.owner == self.owner());
         let paid = match &parent {
             Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
             _ => amount.get(),

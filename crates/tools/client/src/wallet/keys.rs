@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_payment::{Payment, PublicKey};
+use tollgate_payment::{Payment, PublicKey, RANDOM_NONCES};
 
 use super::{Wallet, WalletEvent};
 
@@ -31,11 +31,13 @@ impl OwnKeys {
     }
 
     /// A receipt's reference is an invoice's public key. It is paid to the main key, by that key or the invoice's.
+    /// Only its nonce tells the latter from a customer's payment whose reference is her own key.
     pub fn is_receipt(&self, payment: &Payment) -> bool {
         let named = str::from_utf8(payment.reference()).ok().and_then(|it| it.parse::<PublicKey>().ok());
+        let is_marked = payment.input_count() == 1 && !RANDOM_NONCES.contains(&payment.nonce());
         named
             .zip(payment.inputs().next())
-            .is_some_and(|(named, first)| [self.main, named].contains(&first.owner))
+            .is_some_and(|(named, first)| first.owner == self.main || (first.owner == named && is_marked))
             && payment.outputs().all(|output| output.owner == self.main)
     }
 }

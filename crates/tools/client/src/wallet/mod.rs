@@ -334,7 +334,9 @@ impl Wallet {
         accepted.inputs().for_each(|input| self.forget(input));
         self.holdings.keep(accepted.coins().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
-        if !self.keys().is_receipt(accepted) {
+        let keys = self.keys();
+        self.holdings.trail.note_own(&keys, accepted);
+        if !keys.is_receipt(accepted) {
             self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
         }
         self.in_doubt = None;

@@ -1,19 +1,23 @@
 //! Doing a thing once, however many copies of a wallet try: a refund, a request's payment, or an invoice's receipt.
 //!
-//! A copy searches the feed to the present, sees that the thing is still to do, and makes a payment that spends the
-//! *anchor*. That is a coin which all copies choose alike, and which stays the anchor for as long as it is unspent. So if
-//! another copy does the same after that search, the two payments are rivals, and the ledger accepts only one. The loser
-//! searches again. Python's `Index.refund` chooses the same anchor.
+//! A copy sees from its trail that the thing is still to do, and makes a payment that spends an *anchor*. That is a coin
+//! which all copies choose alike, and which stays the anchor for as long as it is unspent. So if another copy has done the
+//! same beyond that trail, the two payments are rivals, and the ledger accepts only one. The loser searches again. The trail
+//! thus need not reach the present. Python's `Index.refund` chooses the same anchor as a wallet's refund.
 //!
 //! journal/decisions/once-in-the-wallet.md has the argument, and the other designs.
 
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use tollgate_payment::{CoinId, Draft, Output, Payment, PaymentId, RejectReason};
+use tollgate_payment::{Draft, Input, Output, Payment, PaymentId, RejectReason};
 
-use super::{Wallet, WalletError, WalletEvent, selection};
-use crate::{Error, PaymentState};
+use super::trail::Trail;
+use super::{Search, Wallet, WalletError, WalletEvent, selection};
+use crate::{CoinState, Error, PaymentState};
+
+/// The feed gets this share of the deadline, before the wallet tries to go on without it.
+const FIRST_SEARCH_ONE_IN: u32 = 5;
 
 /// A payment that this wallet or a copy has made.
 pub(super) struct Earlier {
@@ -24,6 +28,38 @@ pub(super) struct Earlier {
 }
 
 impl Wallet {
+    /// Searches until the wallet can decide. That counts as complete sooner, if it has the money that is `needed`, and all
+    /// these anchors are unspent.
+    pub(super) async fn search_for<const N: usize>(
+        &mut self,
+        needed: u64,
+        anchors: impl Fn(&Trail) -> [Option<Input>; N],
+    ) -> Result<Search, WalletError> {
+        let (all, mut search) = (self.client.timeouts.deadline, Search::Complete);
+        for time in [all / FIRST_SEARCH_ONE_IN, all - all / FIRST_SEARCH_ONE_IN] {
+            search = self.catch_up(time).await?;
+            if search == Search::Complete
+                || (self.confirm(anchors(&self.holdings.trail)).await && self.balance() >= needed.into())
+            {
+                return Ok(Search::Complete);
+            }
+        }
+        Ok(search)
+    }
+
+    /// Whether each is known and unspent. That proves nothing after a restore, which makes spent coins unspent.
+    async fn confirm<const N: usize>(&mut self, anchors: [Option<Input>; N]) -> bool {
+        let client = self.client.with_deadline(self.client.timeouts.deadline / FIRST_SEARCH_ONE_IN);
+        for anchor in anchors {
+            let Some((anchor, epoch)) = anchor.zip(self.holdings.trail.complete_in) else { return false };
+            match tokio::try_join!(client.coin(anchor), client.watermark(anchor.coin.payment)) {
+                Ok((CoinState::Unspent(_), shard)) if shard.epoch == epoch => self.holdings.keep([anchor]),
+                _ => return false,
+            }
+        }
+        true
+    }
+
     /// The wallet's payments with this reference, as of the last search, but for those that are lost for good.
     pub(super) async fn earlier(&self, reference: &str) -> Result<Vec<Earlier>, WalletError> {
         let fed = self.holdings.trail.sent(reference).map(|(id, outputs)| (*id, outputs.clone()));
@@ -36,22 +72,21 @@ impl Wallet {
         let (known, mut earlier) = (BTreeMap::from_iter(fed.chain(recorded)), Vec::new());
         for (id, outputs) in known {
             let state = self.client.status(id).await?;
-            if !is_gone(state) {
+            if !state.is_gone() {
                 earlier.push(Earlier { id, outputs, is_on_ledger: state == PaymentState::Accepted });
             }
         }
         Ok(earlier)
     }
 
-    /// Pays from the last search's anchor, and other coins as needed. `None` means that it must search and decide again.
+    /// Pays from the anchor, and other coins as needed. `None` means that it must search and decide again.
     pub(super) async fn pay_from_anchor(
         &mut self,
-        preferred: Option<CoinId>,
+        anchor: Option<Input>,
         payee: Output,
         reference: &str,
         deadline: Instant,
     ) -> Result<Option<Payment>, WalletError> {
-        let anchor = self.holdings.trail.anchor(preferred);
         let (inputs, change) = selection::choose_with(anchor, self.coins(), payee.amount.get().into())?;
         if self.move_to_main_key(&inputs).await? {
             return Ok(None);
@@ -64,11 +99,6 @@ impl Wallet {
     pub(super) fn deadline(&self) -> Instant {
         Instant::now() + self.client.timeouts.deadline
     }
-}
-
-/// Whether the ledger lacks a payment for good.
-pub(super) fn is_gone(state: PaymentState) -> bool {
-    matches!(state, PaymentState::MaybeLost { for_good: true } | PaymentState::Expired)
 }
 
 /// `None` if a rival has spent an input first, and there is time to try again.

@@ -7,11 +7,12 @@
 
 use std::collections::HashMap;
 
-use tollgate_payment::{Amount, Draft, Input, InvalidPayment, Output, PaymentId, SecretKey};
+use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, RANDOM_NONCES, SecretKey};
 
 use super::invoices::Offer;
 use super::once::unless_beaten;
-use super::{Cosigner, Search, Wallet, WalletError, WalletEvent, selection};
+use super::trail::Trail;
+use super::{Cosigner, Wallet, WalletError, WalletEvent};
 
 impl Wallet {
     /// Takes the invoice, if the offer's refunds leave at least `due`. Returns the receipt's ID.
@@ -22,45 +23,26 @@ impl Wallet {
         due: Amount,
     ) -> Result<PaymentId, WalletError> {
         let (key, deadline) = (self.key.for_invoice(invoice), self.deadline());
+        // They make the receipt a rival of every other, and of the offer's refunds.
+        let anchors = |trail: &Trail| [trail.head(), trail.refund_anchor(offer.first_coin)];
         loop {
-            let search = self.catch_up().await?;
+            let search = self.search_for(0, anchors).await?;
             self.refuse_if_taken(invoice, &key.public().to_string()).await?;
             search.require()?;
             self.refuse_if_refunded(offer, due).await?;
 
-            let inputs = self.inputs_of_receipt(invoice, offer);
+            let mut inputs = Vec::from_iter(anchors(&self.holdings.trail).into_iter().flatten());
             if inputs.is_empty() {
                 let any = *self.coins().first().ok_or(WalletError::NoCoinForReceipt)?;
                 self.move_to_main_key(&[any]).await?;
                 continue;
             }
-            let has_anchor = inputs.iter().any(|it| it.owner == self.owner());
-            let first_coin = self.holdings.trail.first_coin(invoice);
-            let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await, deadline)? else {
-                continue;
-            };
-            // An invoice that was paid only at its own key may have had no anchor, or may have got another meanwhile.
-            if has_anchor && (first_coin.is_some() || self.is_unpaid_at_main_key(invoice).await) {
+            inputs.dedup();
+            inputs.extend(Some(offer.coin).filter(|it| self.coins().contains(it) && !inputs.contains(it)));
+            if let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await, deadline)? {
                 return Ok(receipt);
             }
-            self.holdings.failed_receipts.insert(receipt);
-            self.save()?;
         }
-    }
-
-    /// They make it a rival of the invoice's other receipts, and of the offer's refunds.
-    fn inputs_of_receipt(&self, invoice: &str, offer: &Offer) -> Vec<Input> {
-        let trail = &self.holdings.trail;
-        let mut inputs = Vec::from_iter(self.coins().contains(&offer.coin).then_some(offer.coin));
-        for preferred in [trail.first_coin(invoice), offer.first_coin.map(|it| it.coin)] {
-            inputs.extend(trail.anchor(preferred).filter(|anchor| !inputs.contains(anchor)));
-        }
-        inputs
-    }
-
-    async fn is_unpaid_at_main_key(&mut self, invoice: &str) -> bool {
-        matches!(self.catch_up().await, Ok(Search::Complete))
-            && self.holdings.trail.first_coin(invoice).is_none()
     }
 
     /// A receipt that a restore has lost still shows that the invoice was taken.
@@ -107,10 +89,10 @@ impl Wallet {
 
     /// A receipt moves no money, so it is left out of the history, and does not hold up the wallet while it is in doubt.
     async fn send_receipt(&mut self, key: &SecretKey, inputs: Vec<Input>) -> Result<PaymentId, WalletError> {
-        let total = u64::try_from(selection::total(&inputs)).ok().and_then(Amount::new);
-        let output = Output { owner: self.owner(), amount: total.ok_or(InvalidPayment::Overflow)? };
-        let draft =
-            Draft { reference: key.public().to_string().into(), ..Draft::transfer(inputs, vec![output]) };
+        let outputs = inputs.iter().map(|it| Output { owner: self.owner(), amount: it.amount }).collect();
+        let (reference, nonce) =
+            (key.public().to_string().into(), rand::random_range(RANDOM_NONCES.end..=u64::MAX));
+        let draft = Draft { reference, nonce, ..Draft::transfer(inputs, outputs) };
         match self.send(draft, Some(Cosigner::Key(key))).await {
             Err(WalletError::InDoubt(id, why)) => {
                 self.holdings.failed_receipts.insert(id);

@@ -6,14 +6,15 @@ use std::collections::BTreeSet;
 use tollgate_payment::{Address, Amount, Expiry, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
+use super::trail::FirstCoin;
 use super::{Wallet, WalletError, WalletEvent};
 use crate::index::refund_reference;
 use crate::present::id_at;
 use crate::{FoundPayment, PaymentState};
 
 impl Wallet {
-    /// Pays back `amount`, or else all that has yet to be refunded. It goes to the payer, unless `to` is given. It needs a
-    /// complete [search](Wallet::search).
+    /// Pays back `amount`, or else all that has yet to be refunded. It goes to the payer, unless `to` is given. It begins
+    /// with a [search](Wallet::search).
     pub async fn refund(
         &mut self,
         id: PaymentId,
@@ -21,7 +22,7 @@ impl Wallet {
         to: Option<Address>,
     ) -> Result<Payment, WalletError> {
         self.refuse_if_in_doubt()?;
-        let FoundPayment::Accepted { signed, .. } = self.client.payment(id).await? else {
+        let FoundPayment::Accepted { signed, timestamp_us } = self.client.payment(id).await? else {
             return Err(WalletError::NotIncome);
         };
         let paid = self.keys().income(signed.payment());
@@ -31,17 +32,19 @@ impl Wallet {
         let payers = BTreeSet::from_iter(signed.payment().inputs().map(|it| it.owner));
         let only_payer = payers.first().copied().filter(|_| payers.len() == 1);
         let owner = to.map(|it| it.0).or(only_payer).ok_or(WalletError::NoOnePayer)?;
-        let first_coin = signed.payment().coins().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let first_coin = FirstCoin::of(self.owner(), signed.payment(), timestamp_us);
         let (reference, deadline) = (refund_reference(id), self.deadline());
         loop {
-            self.catch_up().await?.require()?;
+            let needed = amount.map_or(paid, Amount::get);
+            self.search_for(needed, |trail| [trail.refund_anchor(first_coin)]).await?.require()?;
             let left = self.left_of(id, paid).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };
             if self.rule_out_lost_refunds().await? {
                 continue;
             }
-            if let Some(refund) = self.pay_from_anchor(first_coin, payee, &reference, deadline).await? {
+            let anchor = self.holdings.trail.refund_anchor(first_coin);
+            if let Some(refund) = self.pay_from_anchor(anchor, payee, &reference, deadline).await? {
                 return Ok(refund);
             }
         }

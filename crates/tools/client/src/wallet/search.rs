@@ -40,7 +40,7 @@ impl Wallet {
     /// A complete search leaves the coins that the key had at one moment of the call. If the search is incomplete, and the
     /// record is empty or has proved to be out of date, this fails.
     pub async fn search(&mut self) -> Result<Search, WalletError> {
-        let outcome = self.catch_up().await?;
+        let outcome = self.catch_up(self.client.timeouts.deadline).await?;
         if outcome == Search::Complete {
             return Ok(outcome);
         }
@@ -95,9 +95,9 @@ impl Wallet {
     }
 
     /// Reads the feed to the present, and saves how far it came. If it gets there, the coins on record are the key's.
-    pub(super) async fn catch_up(&mut self) -> Result<Search, WalletError> {
-        let (owner, deadline) = (self.owner(), self.deadline());
-        match self.client.watermark(PaymentId([0; 32])).await {
+    pub(super) async fn catch_up(&mut self, time: Duration) -> Result<Search, WalletError> {
+        let (owner, deadline) = (self.owner(), Instant::now() + time);
+        match self.client.with_deadline(time).watermark(PaymentId([0; 32])).await {
             Ok(watermark) => self.note_epoch(watermark.epoch),
             Err(error) => return Ok(Search::Incomplete(FeedError::Unavailable(error.to_string()))),
         }
@@ -117,6 +117,7 @@ impl Wallet {
             holdings.coins.retain(is_elsewhere);
             holdings.coins.extend(coins);
             holdings.is_stale = false;
+            holdings.trail.note_complete();
         }
         self.save()?;
         Ok(outcome)
@@ -136,7 +137,7 @@ impl Wallet {
 
     /// Reads until the trail counts every payment that was accepted before the call.
     async fn read_feed(&mut self, deadline: Instant) -> Result<Search, WalletError> {
-        let present = match self.client.present().await {
+        let present = match self.client.with_deadline(deadline - Instant::now()).present().await {
             Ok(present) => present,
             Err(error) => return Ok(Search::Incomplete(FeedError::Unavailable(error.to_string()))),
         };

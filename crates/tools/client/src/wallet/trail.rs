@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{CoinId, Input, InvalidPayment, Output, Payment, PaymentId, SignedPayment};
+use tollgate_payment::{CoinId, Input, InvalidPayment, Output, Payment, PaymentId, PublicKey, SignedPayment};
 
 use super::keys::OwnKeys;
 use crate::feed::{Accepted, FeedCursor};
@@ -19,16 +19,53 @@ pub(super) struct Trail {
     waiting: BTreeMap<u64, Vec<Encoded>>,
     /// Each with its parent's timestamp.
     unspent: BTreeMap<CoinId, (u64, Output)>,
-    /// For each reference, the first coin that others paid with it.
-    first_coins: BTreeMap<String, CoinId>,
+    /// The ranks of those that are heirs.
+    #[serde(default)]
+    inherited: BTreeMap<CoinId, Rank>,
+    /// The epoch of the last complete search.
+    pub complete_in: Option<u32>,
+    /// This folder's accepted payments since then, oldest first. The feed may have shown some of them too.
+    #[serde(default)]
+    steps: Vec<Step>,
     /// The first prefix of each shard whose epoch has ended, until it is known that none of its lost payments can return.
     pub ended_shards: BTreeSet<u32>,
     /// The outputs of the wallet's own payments by their references, whichever copy made them. A restore may have lost some.
     sent: BTreeMap<String, BTreeMap<PaymentId, Vec<Output>>>,
 }
 
+/// A coin's parent's timestamp and its ID. But a payment's first output to the key, its *heir*, takes the lowest rank among
+/// the key's inputs, if there are any.
+type Rank = (u64, CoinId);
+
+/// What a payment does to the ranks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Step {
+    spent: Vec<CoinId>,
+    heir: Option<Input>,
+}
+
+impl Step {
+    fn of(keys: &OwnKeys, payment: &Payment) -> Self {
+        let spent = payment.inputs().map(|it| it.coin).collect();
+        Self { spent, heir: payment.coins().find(|it| it.owner == keys.main()) }
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Encoded(#[serde(with = "hex")] Vec<u8>);
+
+/// A payment's first coin at the main key.
+#[derive(Clone, Copy)]
+pub(super) struct FirstCoin {
+    pub coin: Input,
+    timestamp_us: u64,
+}
+
+impl FirstCoin {
+    pub fn of(main: PublicKey, payment: &Payment, timestamp_us: u64) -> Option<Self> {
+        payment.coins().find(|it| it.owner == main).map(|coin| Self { coin, timestamp_us })
+    }
+}
 
 impl Trail {
     pub fn cursor(&self) -> FeedCursor {
@@ -66,21 +103,41 @@ impl Trail {
     }
 
     fn count(&mut self, keys: &OwnKeys, timestamp_us: u64, payment: &Payment) {
-        payment.inputs().for_each(|input| _ = self.unspent.remove(&input.coin));
-        let made = || payment.coins().filter(|coin| coin.owner == keys.main());
-        for Input { coin, owner, amount } in made() {
+        let Step { spent, heir } = Step::of(keys, payment);
+        let lowest = spent.iter().filter_map(|it| self.rank(*it)).min();
+        self.inherited.extend(heir.map(|it| it.coin).zip(lowest));
+        for coin in &spent {
+            self.unspent.remove(coin);
+            self.inherited.remove(coin);
+        }
+        for Input { coin, owner, amount } in payment.coins().filter(|coin| coin.owner == keys.main()) {
             self.unspent.insert(coin, (timestamp_us, Output { owner, amount }));
         }
-        let Some(reference) = str::from_utf8(payment.reference()).ok().filter(|it| !it.is_empty()) else {
-            return;
-        };
-        // Copies may know different invoices' keys, and must agree on the first coin. So only the main key decides it.
-        if let Some(first) = made().next().filter(|_| payment.paid_to(keys.main()) > 0) {
-            self.first_coins.entry(reference.into()).or_insert(first.coin);
-        }
-        if keys.made(payment) {
+        self.note_if_sent(keys, payment);
+    }
+
+    fn note_if_sent(&mut self, keys: &OwnKeys, payment: &Payment) {
+        let reference = str::from_utf8(payment.reference()).ok();
+        if let Some(reference) = reference.filter(|it| !it.is_empty() && keys.made(payment)) {
             self.sent.entry(reference.into()).or_default().insert(payment.id(), payment.outputs().collect());
         }
+    }
+
+    fn rank(&self, coin: CoinId) -> Option<Rank> {
+        self.inherited.get(&coin).copied().or_else(|| Some((self.unspent.get(&coin)?.0, coin)))
+    }
+
+    /// Notes an accepted payment of this folder's, without waiting for the feed.
+    pub fn note_own(&mut self, keys: &OwnKeys, payment: &Payment) {
+        if self.complete_in.is_some() {
+            self.steps.push(Step::of(keys, payment));
+            self.note_if_sent(keys, payment);
+        }
+    }
+
+    /// Notes that a search has reached the present.
+    pub fn note_complete(&mut self) {
+        (self.complete_in, self.steps) = (self.cursor().epoch(), Vec::new());
     }
 
     /// The timestamp that every shard must reach, for all that has been read to count.
@@ -98,14 +155,24 @@ impl Trail {
             .collect()
     }
 
-    /// The [anchor](super::once): `preferred` while it is unspent, and otherwise the oldest coin.
-    pub fn anchor(&self, preferred: Option<CoinId>) -> Option<Input> {
-        let coins = self.coins();
-        coins.iter().find(|it| Some(it.coin) == preferred).or(coins.first()).copied()
+    /// The [anchor](super::once) of requests and receipts: the coin of the lowest rank, after this folder's own payments.
+    pub fn head(&self) -> Option<Input> {
+        let ranked = self.coins().into_iter().filter_map(|it| Some((it.coin, (self.rank(it.coin)?, it))));
+        let mut ranked = BTreeMap::from_iter(ranked);
+        for Step { spent, heir } in &self.steps {
+            let lowest = spent.iter().filter_map(|it| Some(ranked.remove(it)?.0)).min();
+            ranked.extend(heir.zip(lowest).map(|(heir, rank)| (heir.coin, (rank, heir))));
+        }
+        ranked.into_values().min_by_key(|(rank, _)| *rank).map(|(_, coin)| coin)
     }
 
-    pub fn first_coin(&self, reference: &str) -> Option<CoinId> {
-        self.first_coins.get(reference).copied()
+    /// The anchor of a payment's refunds: its first coin, unless that is known to be spent, and then the oldest that is not.
+    pub fn refund_anchor(&self, first: Option<FirstCoin>) -> Option<Input> {
+        let spent = BTreeSet::from_iter(self.steps.iter().flat_map(|it| &it.spent));
+        let counts_until = self.cursor().complete_until();
+        let first =
+            first.filter(|it| it.timestamp_us > counts_until || self.unspent.contains_key(&it.coin.coin));
+        first.map(|it| it.coin).into_iter().chain(self.coins()).find(|it| !spent.contains(&it.coin))
     }
 
     pub fn sent(&self, reference: &str) -> impl Iterator<Item = (&PaymentId, &Vec<Output>)> + use<'_> {

@@ -2,6 +2,8 @@
 
 mod balance;
 mod calls;
+mod narrow_link;
+mod outage;
 mod restore;
 mod routing;
 mod sweep;
@@ -62,6 +64,9 @@ struct StubLedger {
     time: u32,
     /// How many calls have read the feed from its beginning, in this epoch.
     reads_from_the_beginning: usize,
+    is_feed_down: bool,
+    /// A restore may have lost any ID.
+    is_all_a_hole: bool,
     /// The URL of the leader for each first byte of an ID.
     leaders: Vec<Option<String>>,
 }
@@ -75,7 +80,7 @@ impl StubLedger {
             ClientRequest::Status(id) if self.accepted.contains(id) => {
                 ClientResponse::Status(PaymentStatus::Accepted)
             }
-            ClientRequest::Status(id) if self.lost.contains(id) => {
+            ClientRequest::Status(id) if self.is_all_a_hole || self.lost.contains(id) => {
                 ClientResponse::Status(PaymentStatus::MaybeLost { for_good: id.expiry().0 < self.time })
             }
             ClientRequest::Status(id) if id.expiry().0 < self.time => {
@@ -99,6 +104,9 @@ impl StubLedger {
 
     /// The next batch of a feed with one shard.
     fn feed(&self, cursor: &FeedCursor) -> Result<FeedBatch, FeedError> {
+        if self.is_feed_down {
+            return Err(FeedError::Denied("it is down".into()));
+        }
         let (epoch, end) = (self.epoch, self.records.len() as u64);
         let Some(&before) = cursor.places().find(|place| !place.is_ended) else {
             let origin = FeedPlace {
@@ -123,12 +131,10 @@ impl StubLedger {
             signed: it.bytes().clone(),
         };
         let is_ended = before.epoch < epoch;
-        let watermark =
-            if is_ended { before.watermark } else { u64::from(Expiry::after(Duration::ZERO).0) * 1_000_000 };
         Ok(FeedBatch::Stream {
             before,
             payments: (1..).zip(&self.records).skip(before.position as usize).map(accepted).collect(),
-            after: vec![FeedPlace { position: end, watermark, is_ended, ..before }],
+            after: vec![FeedPlace { position: end, watermark: end, is_ended, ..before }],
         })
     }
 
@@ -138,7 +144,11 @@ impl StubLedger {
             return Verdict::Accepted;
         }
         if payment.expiry().0 < self.time {
-            return if self.lost.contains(&payment.id()) { Verdict::MAYBE_LOST } else { Verdict::EXPIRED };
+            return if self.is_all_a_hole || self.lost.contains(&payment.id()) {
+                Verdict::MAYBE_LOST
+            } else {
+                Verdict::EXPIRED
+            };
         }
         for (position, input) in (0..).zip(payment.inputs()) {
             match self.coin(input) {
@@ -217,15 +227,17 @@ impl Service for StubNode {
     }
 
     fn watermark(&self, _: Caller, _: PaymentId) -> BoxFuture<'_, Option<tollgate_api::Watermark>> {
-        let timestamp_us = u64::from(Expiry::after(Duration::from_secs(1)).0) * 1_000_000;
+        let timestamp_us = self.ledger_state.lock().records.len() as u64;
         let epoch = self.ledger_state.lock().epoch;
         Box::pin(async move { Some(tollgate_api::Watermark { epoch, last_prefix: u32::MAX, timestamp_us }) })
     }
 
     fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
-        let signed =
-            self.ledger_state.lock().records.iter().find(|it| it.id() == id).map(|it| it.bytes().clone());
-        Box::pin(async { Some(PaymentRecord { signed: signed?, timestamp_us: 1 }) })
+        let ledger = self.ledger_state.lock();
+        let found = (1..).zip(&ledger.records).find(|(_, it)| it.id() == id);
+        let record =
+            found.map(|(timestamp_us, it)| PaymentRecord { signed: it.bytes().clone(), timestamp_us });
+        Box::pin(async { record })
     }
 
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {

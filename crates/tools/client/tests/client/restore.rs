@@ -134,3 +134,13 @@ async fn a_sweep_blames_a_receipt_that_is_lost_for_good() {
     let outcome = client.sweep(head, Expiry(1000), stream::iter([receipt]), &keys, |_| {}).await;
     assert!(matches!(outcome, Err(SweepError::Stopped(_, Error::Rejected(why))) if why.input == Some(1)));
 }
+
+#[tokio::test]
+async fn a_slow_clock_is_found_out_although_a_restore_hides_every_expiry() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    cluster.0.lock().is_all_a_hole = true;
+    cluster.0.lock().time = Expiry::after(DEFAULT_LIFETIME * 3 / 2).0;
+    wallet.pay(&[output(key(5).public(), 30)], b"").await.unwrap();
+    assert_eq!(wallet.balance(), 70);
+}

@@ -1,0 +1,107 @@
+//! Wallets that cannot read the feed.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tollgate_client::index::refund_reference;
+use tollgate_client::wallet::{Wallet, WalletError};
+
+use super::*;
+use crate::wallet::{copy_of, sale, wallet_with};
+
+fn request(name: &str) -> PaymentRequest {
+    PaymentRequest::new(ledger().id, Address(key(6).public()), Amount::new(30), name).unwrap()
+}
+
+#[tokio::test]
+async fn one_copy_goes_on_without_the_feed_and_the_other_waits_for_it() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    wallet.search().await.unwrap();
+    let backup = copy_of(&folder);
+    let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+    cluster.0.lock().is_feed_down = true;
+
+    for name in ["a", "b"] {
+        wallet.pay_request(&request(name), None).await.unwrap();
+        assert!(matches!(wallet.pay_request(&request(name), None).await, Err(WalletError::AlreadyPaid(_))));
+        let [first, second] = [(); 2].map(|()| sale(&cluster, wallet.owner(), name));
+        wallet.receive(first.coin, first.amount, Some(name), None).await.unwrap();
+        let again = copy.receive(second.coin, second.amount, Some(name), None).await;
+        assert!(matches!(again, Err(WalletError::NotKnown(_))));
+        wallet.refund(second.coin.payment, None, None).await.unwrap();
+        assert!(matches!(copy.refund(second.coin.payment, None, None).await, Err(WalletError::NotKnown(_))));
+        assert!(matches!(copy.pay_request(&request(name), None).await, Err(WalletError::NotKnown(_))));
+    }
+    cluster.0.lock().is_feed_down = false;
+    assert!(matches!(copy.pay_request(&request("b"), None).await, Err(WalletError::AlreadyPaid(_))));
+}
+
+#[tokio::test]
+async fn after_a_restore_a_wallet_needs_the_feed_once() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    wallet.search().await.unwrap();
+    cluster.restore(1);
+    cluster.0.lock().is_feed_down = true;
+    assert!(matches!(wallet.pay_request(&request("a"), None).await, Err(WalletError::NotKnown(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_do_nothing_twice_while_the_feed_comes_and_goes() {
+    let done_blind: usize = futures::future::join_all((0..12).map(random_commands)).await.iter().sum();
+    assert!(done_blind > 20, "{done_blind}");
+}
+
+/// Returns how many things were done while the feed was down.
+async fn random_commands(seed: u64) -> usize {
+    let (cluster, mut random) = (StubCluster::default(), StdRng::seed_from_u64(seed));
+    let (folder, wallet) = wallet_with(&cluster, &[60, 30]).await;
+    let (owner, client) = (wallet.owner(), client(&[cluster.healthy().await]));
+    let mut folders = [(); 3].map(|()| copy_of(&folder));
+    let (mut sales, mut taken, mut done_blind) = (Vec::new(), HashSet::new(), 0);
+    for step in 0..100 {
+        let name = (step / 10 + random.random_range(0..2)).to_string();
+        if step % 5 == 0 {
+            sales.push((sale(&cluster, owner, &name), name.clone()));
+        }
+        let (coin, invoice) = &sales[random.random_range(sales.len().saturating_sub(3)..sales.len())];
+        let (turn, is_blind) = (random.random_range(0..6_usize).saturating_sub(3), random.random_bool(0.7));
+        cluster.0.lock().is_feed_down = is_blind;
+        let mut wallet = Wallet::open(folders[turn].path(), client.clone()).await.unwrap();
+        let is_done = match random.random_range(0..9) {
+            0 | 1 => wallet.pay_request(&request(&name), None).await.is_ok(),
+            2 | 3 => wallet.refund(coin.coin.payment, Amount::new(60), None).await.is_ok(),
+            4 | 5 => {
+                let is_taken = wallet.receive(coin.coin, coin.amount, Some(invoice), None).await.is_ok();
+                let refund = refund_reference(coin.coin.payment);
+                let is_refunded = references(&cluster).contains(&refund.into_bytes());
+                assert!(
+                    !is_taken || (taken.insert(invoice.clone()) && !is_refunded),
+                    "seed {seed}, step {step}"
+                );
+                is_taken
+            }
+            6 => wallet
+                .pay(&[output(key(7).public(), 10 * random.random_range(1..11))], b"")
+                .await
+                .is_ok_and(|_| false),
+            7 => wallet.search().await.is_ok_and(|_| false),
+            _ => {
+                folders[(turn + 1) % 3] = copy_of(&folders[turn]);
+                false
+            }
+        };
+        wallet.acknowledge().unwrap();
+        done_blind += usize::from(is_done && is_blind);
+        let all = references(&cluster);
+        assert_eq!(HashSet::<_>::from_iter(&all).len(), all.len(), "seed {seed}, step {step}");
+    }
+    done_blind
+}
+
+/// Those of the refunds and of the requests' payments.
+fn references(cluster: &StubCluster) -> Vec<Vec<u8>> {
+    let (ledger, payees) = (cluster.0.lock(), [key(5).public(), key(6).public()]);
+    let payments = ledger.records.iter().map(SignedPayment::payment);
+    let paid = payments.filter(|it| !it.reference().is_empty() && payees.contains(&it.spend(0).owner));
+    paid.map(|it| it.reference().into()).collect()
+}

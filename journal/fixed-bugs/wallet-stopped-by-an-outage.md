@@ -1,0 +1,14 @@
+# A wallet paid no request and took no invoice while any shard or the archive was down
+
+- **Found by:** an independent tester of the wallet's fixes (a model). It came with [the rule for doing a thing once](../decisions/once-in-the-wallet.md).
+- **Outcome:** Fixed for a wallet that [has searched once](../open-bugs/wallet-needs-a-complete-search.md).
+- **Test:** `one_copy_goes_on_without_the_feed_and_the_other_waits_for_it`, `copies_do_nothing_twice_while_the_feed_comes_and_goes` and `wallets_that_have_searched_once_go_on_without_the_feed`.
+- **Cost:** All receipts of a wallet are now rivals, so tills take turns. In an outage each command first waits 3 s for the feed.
+
+## The cause
+
+The wallet demanded a search that reached the present, which needs every shard, and soon the archive too. Safety never needed that. If a copy has done the thing beyond the search, it has spent the anchor, and the ledger rejects the second payment.
+
+## The fix
+
+A wallet goes on if its anchors are unspent. Two more changes let it know them without the feed. Receipts no longer prefer their invoice's first coin, which only the feed can show. And an anchor's change takes its place, so a wallet with one coin can pay a second request.
