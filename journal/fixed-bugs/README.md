@@ -96,6 +96,7 @@
 - [Needless handovers stopped shards during an outage of the archive](handovers-in-an-outage.md)
 - [Handovers stopped a shard while the archive could be read but not written](handovers-on-a-full-archive.md)
 - [A token acted after it had expired, if its request's body was held back](held-body.md)
+- [`history` began at the index's export without saying so](history-began-at-an-export.md)
 - [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](holder-of-64-lost-leaders.md)
 - [Clients used up a node's open files](host-limits.md)
 - [IPv6 hosts gave bad URLs, and a failed `init` could not be repeated](hosts-and-a-failed-init.md)
@@ -115,6 +116,7 @@
 - [Through PgBouncer's transaction mode, the index started and answered only 503](index-behind-a-pooler.md)
 - [The index hung after a failover from a frozen PostgreSQL server, and never tried a second host or address](index-hangs-after-a-failover.md)
 - [The index hung at its start, with two schemas or beside one hung database](index-hangs-at-its-start.md)
+- [The index's listener lacked the guards of a node's](index-listener-lacks-guards.md)
 - [The index did not work on a drill](index-on-a-drill.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
 - [Just after a rotation, a command was told the old issuer, and the guide's test failed now and then](issuer-just-after-a-rotation.md)
@@ -126,6 +128,7 @@
 - [Disks that went back by less than a second could spend a coin twice](last-second.md)
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](late-commit-passes-the-fence.md)
 - [A late copy of a request deleted a confirmed webhook, or gave it a secret that nobody knew](late-copy-undoes-a-webhook.md)
+- [A late request without a revision stopped a webhook's deliveries](late-copy-without-a-revision.md)
 - [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](late-vouch.md)
 - [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
@@ -190,16 +193,20 @@
 - [An election that overwrites an entry stops a shard while one store is down](overwritten-with-a-store-down.md)
 - [A wallet took its own change, or its own receipt, for a payment](own-change-settled-an-invoice.md)
 - [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
+- [The pages of `coins` were about different moments](pages-of-coins.md)
 - [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
+- [A wallet took a payment for its own, if the reference was the payer's key](payment-that-looks-like-a-receipt.md)
 - [After its machine slept, a client's payments expired](payments-expire-after-a-sleep.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
+- [The index could send webhooks' secrets to PostgreSQL in the clear](postgres-in-the-clear.md)
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
+- [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
@@ -265,6 +272,8 @@
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
+- [The Rust client's payments expired after its machine had slept](rust-client-after-a-sleep.md)
+- [The Rust client's large batches never passed a narrow link](rust-client-on-a-narrow-link.md)
 - [Salvage refused a whole disk for one file that it could not read](salvage-stops-at-a-bad-file.md)
 - [Salvage without witnesses dropped acks that every disk held](salvage-without-witnesses-drops-acks.md)
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
@@ -354,7 +363,9 @@
 - [A vouched clone forks the directory, and both sides confirm changes](vouched-clone-forks-the-directory.md)
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
+- [After a restore, one slow clock got every payment of a wallet rejected](wallet-follows-a-slow-clock.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
+- [A wallet paid no request and took no invoice while any shard or the archive was down](wallet-stopped-by-an-outage.md)
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)

@@ -16,7 +16,6 @@
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
-- [The index's listener lacks the guards of a node's](index-listener-lacks-guards.md)
 - [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
 - [Malformed payments are not charged to a rate limit](malformed-payments-are-free.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
@@ -24,7 +23,6 @@
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
 - [One zone can come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
-- [A wallet takes a payment for its own, if the reference is the payer's key](payment-that-looks-like-a-receipt.md)
 - [A token's quota of coins is miscounted both ways](quota-of-coins-miscounts.md)
 - [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
 - [A removed node is still let in](removed-node-is-let-in.md)
@@ -41,8 +39,7 @@
 - [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
 - [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
 - [The upgrade from 657d967a goes wrong beside absent nodes](upgrade-beside-absent-nodes.md)
-- [After a restore, one slow clock gets every payment of a wallet rejected](wallet-follows-a-slow-clock.md)
-- [A wallet that cannot search the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
+- [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
 - [A burst of wide sweeps takes a node past its memory limit](wide-sweeps-fill-memory.md)
 - [A node that hung ousts its replacement](woken-twin-ousts-its-replacement.md)
