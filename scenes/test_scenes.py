@@ -67,14 +67,6 @@ def test_malformed_payments_are_free():
         play("malformed_payments_are_free")
 
 
-@pytest.mark.parametrize(
-    "scene", ["stand_in_gives_a_zone_the_quorum", "witness_remove_gives_a_zone_the_quorum"]
-)
-def test_one_zone_gets_the_quorum(scene):
-    with known_bug("one-zone-gets-the-quorum", SHOWN):
-        play(scene)
-
-
 @pytest.mark.parametrize("scene", ["unseen_witness_restart", "one_cut_link_stops_repairs"])
 def test_one_cut_link_is_believed(scene):
     with known_bug("one-cut-link-is-believed", SHOWN):

@@ -111,7 +111,7 @@ pub(crate) fn command(
         }
         DirectoryCommand::RemoveWitness(name) => {
             let mut witnesses = view.witnesses.clone();
-            witnesses.remove(name)?;
+            witnesses.remove(name, &view.nodes)?;
             vec![Fact::Witnesses(witnesses)]
         }
     };

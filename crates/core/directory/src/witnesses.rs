@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, IdRange, Route, WitnessId, WitnessSet};
-use tollgate_witness_rules::{Roster, StandIn, StandIns};
+use tollgate_witness_rules::{Roster, StandIns};
 
 use self::WitnessLifecycle::{Active, Leaving, Removed, Spare};
 use crate::{NodeLifecycle, NodeProfile, NodeRecord, monitor::width};
@@ -93,9 +93,7 @@ impl Witnesses {
         }
         witnesses.form_trios(size, nodes);
         match witnesses.trios().is_empty() {
-            true => {
-                Err(WitnessError::TooFewZones { size: size as u8, per_zone: per_zone(size, nodes) as u8 })
-            }
+            true => Err(too_few_zones(size, nodes)),
             false => Ok(witnesses),
         }
     }
@@ -129,21 +127,38 @@ impl Witnesses {
     /// members of trios.
     pub fn stand_ins(&self) -> StandIns {
         let spares_for = |silent: &WitnessRecord| {
-            let stand_in = |it: &WitnessRecord| StandIn {
-                id: it.id,
-                is_in_same_zone: it.profile.zone == silent.profile.zone,
-            };
             let active = self.all.iter().filter(|it| matches!(it.lifecycle, Active { .. }));
             let others = self
                 .all
                 .iter()
                 .filter(|it| it.lifecycle == Spare)
                 .chain(active.filter(|it| it.lifecycle != silent.lifecycle));
-            let mut spares = Vec::from_iter(others.map(stand_in));
-            spares.sort_by_key(|spare| !spare.is_in_same_zone);
-            (silent.id, spares)
+            let mut spares = Vec::from_iter(others);
+            spares.sort_by_key(|it| it.profile.zone != silent.profile.zone);
+            (silent.id, spares.iter().map(|it| it.id).collect())
         };
-        self.present().map(spares_for).collect()
+        let zones = self.all.iter().map(|it| (it.id, it.profile.zone.clone())).collect();
+        StandIns { of: self.present().map(spares_for).collect(), zones }
+    }
+
+    /// Each trio of which one zone has a quorum, although the nodes' zones allow better, and its last member there.
+    pub fn uneven_trios(&self, nodes: &[NodeRecord]) -> BTreeMap<u32, &WitnessRecord> {
+        let most = most_per_zone(self.trio_size().unwrap_or_default(), nodes);
+        let crowded = self.all.iter().filter(|it| self.in_zone_of(it, it.lifecycle) > most);
+        crowded
+            .filter_map(|it| if let Active { trio } = it.lifecycle { Some((trio, it)) } else { None })
+            .collect()
+    }
+
+    /// Has spares of other zones relieve the members of [uneven trios](Self::uneven_trios).
+    pub(crate) fn even_out(&mut self, nodes: &[NodeRecord]) {
+        let most = most_per_zone(self.trio_size().unwrap_or_default(), nodes);
+        for (trio, id) in Vec::from_iter(self.uneven_trios(nodes).into_iter().map(|(trio, it)| (trio, it.id)))
+        {
+            if self.fill_seat(trio, most) {
+                self.all[id.0 as usize - 1].lifecycle = Spare;
+            }
+        }
     }
 
     pub(crate) fn trio_ids(&self) -> Vec<WitnessSet> {
@@ -183,23 +198,29 @@ impl Witnesses {
         if self.present().any(|it| it.profile == *profile && it.lifecycle != Leaving)
             && replaces != Some(&profile.name)
         {
-            return replaces.map_or(Ok(()), |old| self.remove(old));
+            return replaces.map_or(Ok(()), |old| self.remove(old, nodes));
         }
         self.check_newcomer(profile, nodes)?;
+        let uneven = self.uneven_trios(nodes).len();
         let post = replaces.map(|old| self.dismiss(old)).transpose()?.flatten();
         self.push(profile.clone(), post.map_or(Spare, |trio| Active { trio }));
         self.form_trios(size, nodes);
-        Ok(())
+        if self.uneven_trios(nodes).len() > uneven { Err(too_few_zones(size, nodes)) } else { Ok(()) }
     }
 
-    /// Makes a witness leave. A spare takes its place, or else its trio is dissolved.
-    pub(crate) fn remove(&mut self, name: &str) -> Result<(), WitnessError> {
+    /// Makes a witness leave. A spare that gives no zone a quorum takes its place, or else its trio is dissolved.
+    pub(crate) fn remove(&mut self, name: &str, nodes: &[NodeRecord]) -> Result<(), WitnessError> {
         let size = self.trio_size()?;
         let Some(trio) = self.dismiss(name)? else { return Ok(()) };
-        if !self.fill_seat(trio) {
+        let has_spares = self.all.iter().any(|it| it.lifecycle == Spare);
+        if !self.fill_seat(trio, most_per_zone(size, nodes)) {
             self.dissolve(trio);
         }
-        if self.trios().is_empty() { Err(WitnessError::Needed(size as u8)) } else { Ok(()) }
+        match self.trios().is_empty() {
+            true if has_spares => Err(too_few_zones(size, nodes)),
+            true => Err(WitnessError::Needed(size as u8)),
+            false => Ok(()),
+        }
     }
 
     /// Refuses a node that has a witness's name, address or machine.
@@ -263,18 +284,17 @@ impl Witnesses {
 
     fn form_trios(&mut self, size: usize, nodes: &[NodeRecord]) {
         for trio in self.trios().keys().last().map_or(1, |last| last + 1).. {
-            let is_full = (0..size).all(|_| self.fill_seat(trio));
-            if !is_full
-                || self.all.iter().any(|it| self.in_zone_of(it, Active { trio }) > per_zone(size, nodes))
-            {
+            if !(0..size).all(|_| self.fill_seat(trio, per_zone(size, nodes))) {
                 return self.dissolve(trio);
             }
         }
     }
 
-    /// Takes a spare, if there is one, from the zone that has the fewest of the trio, and then the most spares.
-    fn fill_seat(&mut self, trio: u32) -> bool {
-        let spares = self.all.iter().enumerate().filter(|(_, it)| it.lifecycle == Spare);
+    /// Takes a spare from the zone that has the fewest of the trio, and then the most spares. It gives no zone over `most` seats.
+    fn fill_seat(&mut self, trio: u32, most: usize) -> bool {
+        let is_fit =
+            |it: &WitnessRecord| it.lifecycle == Spare && self.in_zone_of(it, Active { trio }) < most;
+        let spares = self.all.iter().enumerate().filter(|(_, it)| is_fit(it));
         let best = spares.min_by_key(|(_, it)| {
             (self.in_zone_of(it, Active { trio }), Reverse(self.in_zone_of(it, Spare)))
         });
@@ -307,6 +327,15 @@ fn places(nodes: &[NodeRecord]) -> impl Iterator<Item = Place<'_>> {
 fn per_zone(size: usize, nodes: &[NodeRecord]) -> usize {
     let hosts = nodes.iter().filter(|it| it.profile.role.hosts_shards() && !it.lifecycle.is_retired());
     size.div_ceil(BTreeSet::from_iter(hosts.map(|it| &it.profile.zone)).len().max(1))
+}
+
+/// A trio that has been formed may be spread less well, so long as no zone gains a quorum.
+fn most_per_zone(size: usize, nodes: &[NodeRecord]) -> usize {
+    per_zone(size, nodes).max(size / 2)
+}
+
+fn too_few_zones(size: usize, nodes: &[NodeRecord]) -> WitnessError {
+    WitnessError::TooFewZones { size: size as u8, per_zone: per_zone(size, nodes) as u8 }
 }
 
 /// The host of `host:port`, in one spelling. Every loopback address gives `localhost`. Two DNS names of one machine still

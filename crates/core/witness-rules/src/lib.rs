@@ -22,6 +22,6 @@ pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
 pub use notes::{Note, Notes, PlannedStores, StoreId, Stores};
 pub use quorum::Quorum;
-pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIn, StandIns, WitnessStart};
+pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIns, WitnessStart};
 pub use tollgate_topology::{WitnessId, WitnessSet};
 pub use witness::{Record, Witness};

@@ -47,16 +47,19 @@ pub struct Roster {
 /// The first roster of every founding group, the directory included. It is empty in a cluster without witnesses.
 pub type FoundingRosters = BTreeMap<GroupId, Roster>;
 
-/// A witness that may take the seat of a silent one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct StandIn {
-    pub id: WitnessId,
-    /// If not, it may give its zone a majority of the seats.
-    pub is_in_same_zone: bool,
+/// Who may take the seat of a silent witness.
+#[derive(Debug, Clone, Default)]
+pub struct StandIns {
+    /// Those of each witness, the best first.
+    pub of: BTreeMap<WitnessId, Vec<WitnessId>>,
+    pub zones: BTreeMap<WitnessId, String>,
 }
 
-/// Those of each witness, the best first.
-pub type StandIns = BTreeMap<WitnessId, Vec<StandIn>>;
+impl StandIns {
+    pub fn share_zone(&self, one: WitnessId, other: WitnessId) -> bool {
+        self.zones.get(&one) == self.zones.get(&other)
+    }
+}
 
 impl Roster {
     /// How many witnesses a group of this many voters has.

@@ -110,6 +110,7 @@ async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus
     let (status, witnesses) = tokio::join!(asking, survey_witnesses(&node));
     let mut status = ClusterStatus { witnesses, ..status? };
     status.alarms.extend(witnesses::alarms(&status.witnesses));
+    status.alarms.extend(witnesses::uneven_trios(&node.view.borrow()));
     status.alarms.sort_by_key(|alarm| alarm.kind);
     Ok(Json(status))
 }

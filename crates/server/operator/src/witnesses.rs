@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_directory::{
-    Alarm, AlarmKind, WitnessLifecycle, WitnessProcess, WitnessRecord, WitnessStatus, Witnesses,
+    Alarm, AlarmKind, View, WitnessLifecycle, WitnessProcess, WitnessRecord, WitnessStatus, Witnesses,
 };
 use tollgate_topology::WitnessId;
 use tollgate_witness::WitnessClient;
@@ -106,4 +106,16 @@ pub fn alarms(witnesses: &[WitnessStatus]) -> Vec<Alarm> {
     };
     let troubles = trios.into_iter().filter_map(no_quorum).chain(witnesses.iter().filter_map(down));
     troubles.map(|(kind, message)| Alarm { kind, node: None, group: None, message }).collect()
+}
+
+/// One alarm for each trio that the loss of one zone would stop, although its shards' nodes could go on.
+pub fn uneven_trios(view: &View) -> Vec<Alarm> {
+    let alarm = |(trio, member): (u32, &WitnessRecord)| {
+        let zone = &member.profile.zone;
+        let message = format!(
+            "trio {trio} has no quorum without zone {zone}. Add a witness in a zone where it has the fewest"
+        );
+        Alarm { kind: AlarmKind::UnderReplicated, node: None, group: None, message }
+    };
+    view.witnesses.uneven_trios(&view.nodes).into_iter().map(alarm).collect()
 }

@@ -2,6 +2,7 @@
 //!
 //! A change of trio is one log entry and copies nothing, so any number may be under way.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -60,15 +61,15 @@ impl TrioPlanner {
         orders
     }
 
-    /// The witnesses as they should be now, if some that were leaving can be removed.
-    pub fn removals(&self, cluster: &ClusterModel) -> Option<Witnesses> {
+    /// The witnesses as they should be now, if a trio can be evened out, or some that were leaving can be removed.
+    pub fn next_witnesses(&self, cluster: &ClusterModel) -> Option<Witnesses> {
         let known = &cluster.view.witnesses;
-        known.all.iter().find(|it| it.lifecycle == WitnessLifecycle::Leaving)?;
-        // An order from before the change may still have moved a group to a witness that now leaves.
-        let in_use = in_use(cluster, self.changed?.1 + ORDER_TIMEOUT)?;
         let mut witnesses = known.clone();
-        for witness in &mut witnesses.all {
-            if witness.lifecycle == WitnessLifecycle::Leaving && !in_use.contains(&witness.id) {
+        witnesses.even_out(&cluster.view.nodes);
+        // An order from before the change may still have moved a group to a witness that now leaves.
+        let in_use = LazyCell::new(|| in_use(cluster, self.changed?.1 + ORDER_TIMEOUT));
+        for witness in witnesses.all.iter_mut().filter(|it| it.lifecycle == WitnessLifecycle::Leaving) {
+            if in_use.as_ref().is_some_and(|it| !it.contains(&witness.id)) {
                 witness.lifecycle = WitnessLifecycle::Removed;
             }
         }

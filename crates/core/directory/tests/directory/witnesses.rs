@@ -63,7 +63,7 @@ fn each_founding_node_needs_one_trio_and_the_trios_serve_as_many() {
 fn another_trio_stands_in_after_a_spare_of_the_same_zone() {
     let stand_ins = witnessed(6, 3, 7).witnesses.stand_ins();
     let of =
-        |number: usize| Vec::from_iter(stand_ins.values().nth(number - 1).unwrap().iter().map(|it| it.id.0));
+        |number: usize| Vec::from_iter(stand_ins.of.values().nth(number - 1).unwrap().iter().map(|it| it.0));
     assert_eq!([of(1), of(2)], [[7, 4, 5, 6], [5, 7, 4, 6]]);
 }
 
@@ -199,4 +199,37 @@ fn spellings_of_one_machine_are_equal() {
         assert_eq!(machine_of(one), machine_of(other));
     }
     assert_ne!(machine_of("10.0.0.1:1"), machine_of("10.0.0.2:1"));
+}
+
+#[test]
+fn no_removal_or_replacement_gives_one_zone_a_quorum() {
+    let mut model = cluster(3, 4);
+    let refusal = Err(WitnessError::TooFewZones { size: 3, per_zone: 1 }.into());
+    assert_eq!(remove(&mut model, 2), refusal);
+    assert_eq!(add(&mut model, witness(7), Some(2)), refusal);
+    assert_eq!(add(&mut model, witness(4), Some(2)), refusal);
+
+    add(&mut model, WitnessProfile { zone: "zone-3".into(), ..witness(5) }, None).unwrap();
+    remove(&mut model, 2).unwrap();
+    model.run(15);
+    assert_eq!(shares(&model), [(vec![1, 3, 5], 100)]);
+}
+
+#[test]
+fn a_trio_is_dissolved_if_its_only_spare_would_give_one_zone_a_quorum() {
+    let mut model = cluster(6, 7);
+    remove(&mut model, 2).unwrap();
+    model.run(15);
+    assert_eq!(shares(&model), [(vec![4, 5, 6], 100)]);
+}
+
+/// 1.0.0 made such trios.
+#[test]
+fn a_spare_evens_out_a_trio_of_which_one_zone_has_a_quorum() {
+    let mut genesis = witnessed(3, 3, 4);
+    let all = &mut genesis.witnesses.all;
+    (all[1].lifecycle, all[3].lifecycle) = (Spare, all[1].lifecycle);
+    let mut model = SimulatedCluster::found(genesis, 1_000_000);
+    model.run(15);
+    assert_eq!((shares(&model), lifecycle(&model, 4)), (vec![(vec![1, 2, 3], 100)], Spare));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, Incarnation, Now};
 use tollgate_witness_rules::{
-    Abandonment, Quorum, Roster, Seat, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
+    Abandonment, Quorum, Roster, Seat, Slot, StandIns, Standing, WitnessId, WitnessStart,
 };
 
 use super::{WitnessContact, WitnessWait};
@@ -16,7 +16,6 @@ use crate::timeouts::{FORGET_WITNESS_AFTER, PROBE_WITNESS_EVERY, TAKE_SPARE_AFTE
 pub(crate) struct Contacts {
     by_id: BTreeMap<WitnessId, Contact>,
     last_token: u64,
-    /// The spares that may stand in for each witness, the best first.
     spares: StandIns,
     abandonment: Abandonment,
     /// All that the archive showed when a rebuild was ordered.
@@ -181,12 +180,16 @@ impl Contacts {
         self.spares = spares;
     }
 
+    pub fn share_zone(&self, one: WitnessId, other: WitnessId) -> bool {
+        self.spares.share_zone(one, other)
+    }
+
     /// The spares that answer, if the witness has long been silent. Spares are probed only while one is silent.
-    pub fn spares_for(&mut self, now: Now, witness: WitnessId) -> Option<Vec<StandIn>> {
+    pub fn spares_for(&mut self, now: Now, witness: WitnessId) -> Option<Vec<WitnessId>> {
         let silent_for = now.saturating_sub(self.by_id.get(&witness)?.unanswered_since?);
-        let mut spares = self.spares.get(&witness).filter(|_| silent_for >= WITNESS_SILENT_AFTER)?.clone();
-        self.watch(now, spares.iter().map(|spare| spare.id));
-        spares.retain(|spare| self.serving(now, spare.id).is_some());
+        let mut spares = self.spares.of.get(&witness).filter(|_| silent_for >= WITNESS_SILENT_AFTER)?.clone();
+        self.watch(now, spares.iter().copied());
+        spares.retain(|&spare| self.serving(now, spare).is_some());
         (silent_for >= TAKE_SPARE_AFTER && !planted(Bug::NoSpares)).then_some(spares)
     }
 

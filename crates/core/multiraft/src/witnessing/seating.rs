@@ -2,7 +2,7 @@
 
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Roster, Seat, StandIn, WitnessId, WitnessSet};
+use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet};
 
 use super::Contacts;
 use crate::timeouts::ALIVE_FOR;
@@ -34,11 +34,15 @@ impl Seating {
         order.and_then(|(_, to, _)| seats_for((contacts, now), roster, to.iter().collect())).or_else(|| {
             let mut wanted = Vec::from_iter(roster.ids());
             for place in 0..wanted.len() {
-                // While a whole zone is out, the group must stay able to go on with that zone if it then loses another.
-                let is_fit =
-                    |it: &StandIn| !wanted.contains(&it.id) && (it.is_in_same_zone || hears_every_voter);
-                let spare = contacts.spares_for(now, wanted[place]).into_iter().flatten().find(is_fit);
-                wanted[place] = spare.map_or(wanted[place], |spare| spare.id);
+                let spares = contacts.spares_for(now, wanted[place]).unwrap_or_default();
+                // No zone may gain a quorum, since the silent witness may be silent only here. And while a whole zone is out, the
+                // group must stay able to go on with that zone if it then loses another.
+                let is_fit = |&spare: &WitnessId| {
+                    let neighbours = wanted.iter().filter(|&&it| contacts.share_zone(it, spare)).count();
+                    let may_change_zone = hears_every_voter && neighbours < wanted.len() / 2;
+                    !wanted.contains(&spare) && (contacts.share_zone(wanted[place], spare) || may_change_zone)
+                };
+                wanted[place] = spares.into_iter().find(is_fit).unwrap_or(wanted[place]);
             }
             seats_for((contacts, now), roster, wanted).filter(|_| !planted(Bug::NoRenewal))
         })

@@ -137,3 +137,13 @@ fn no_spare_of_another_zone_stands_in_while_a_zone_is_out() {
     cluster.run(4.0);
     assert_eq!(['4', '6'].map(|name| cluster.mark(name, SHARD).is_some()), [false, true]);
 }
+
+#[test]
+fn no_stand_in_gives_its_zone_a_quorum() {
+    let mut cluster = Cluster::form();
+    cluster.offer_spares("6");
+    cluster.link("abc236 bc1");
+    cluster.run(6.0);
+    cluster.kill("a36");
+    cluster.commit("x");
+}

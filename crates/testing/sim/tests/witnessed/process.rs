@@ -7,7 +7,7 @@ use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
     ClusterFormat, FORMAT, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
 };
-use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIn, WitnessId};
+use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIns, WitnessId};
 
 use crate::tape::Tape;
 
@@ -40,7 +40,7 @@ pub enum Input {
     Hearsay(Membership),
     Abandon(Abandonment),
     Rebuild(Vec<NodeId>, Vec<Abandonment>),
-    Spares(Vec<StandIn>),
+    Spares(StandIns),
 }
 
 #[derive(Clone)]
@@ -110,9 +110,7 @@ impl Process {
             Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
             Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),
             Input::Rebuild(lost, abandonments) => self.host.rebuild_without(&lost, abandonments),
-            Input::Spares(spares) => {
-                self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
-            }
+            Input::Spares(spares) => self.host.set_spare_witnesses(spares),
             Input::Hang(hangs) => self.hangs = hangs,
             Input::Work(queue) => (0..100).for_each(|_| self.work(queue)),
             Input::Wake(after) => self.now += after,

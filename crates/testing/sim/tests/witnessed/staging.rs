@@ -1,7 +1,7 @@
 //! The moves from which the scripts are made.
 
 use tollgate_topology::{ChangeKind, GroupId};
-use tollgate_witness_rules::{Abandonment, StandIn};
+use tollgate_witness_rules::{Abandonment, StandIns};
 
 use crate::cluster::{Cluster, Name, node, witness};
 use crate::process::{Input, Layout, Packet, SHARD};
@@ -84,11 +84,11 @@ impl Cluster {
         self.tell_all(Input::Rebuild(lost.chars().map(node).collect(), self.abandonments.clone()));
     }
 
-    /// Only 6 shares a zone with the others.
+    /// Only 3 and 6 share a zone.
     pub fn offer_spares(&mut self, names: &str) {
-        self.tell_all(Input::Spares(
-            names.chars().map(|name| StandIn { id: witness(name), is_in_same_zone: name == '6' }).collect(),
-        ));
+        let of = ('1'..='6').map(|name| (witness(name), names.chars().map(witness).collect())).collect();
+        let zones = ('1'..='6').map(witness).zip("123453".chars().map(String::from)).collect();
+        self.tell_all(Input::Spares(StandIns { of, zones }));
     }
 
     fn tell_all(&mut self, input: Input) {
