@@ -79,11 +79,6 @@ def test_upgrade_beside_absent_nodes(scene):
         play(scene)
 
 
-def test_woken_twin_ousts_its_replacement():
-    with known_bug("woken-twin-ousts-its-replacement", SHOWN):
-        play("woken_twin_ousts_its_stand_in")
-
-
 def test_rebuild_amid_a_move():
     with known_bug("rebuild-amid-a-move", SHOWN):
         play("rebuild_amid_a_move")

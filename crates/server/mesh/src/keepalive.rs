@@ -13,6 +13,8 @@ const SILENT_TICKS: u32 = 7;
 const IDLE_TICKS: u32 = 240;
 /// For a link that this side no longer writes messages to, because the pair has another.
 const SPARE_IDLE_TICKS: u32 = 8;
+/// A spare link that stays busy may be of a second process of the peer, which hears nothing until it dials again.
+const SPARE_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub struct Keepalive {
@@ -22,6 +24,8 @@ pub struct Keepalive {
     owing: Option<u32>,
     /// Ticks since the last message either way.
     idle: u32,
+    /// Ticks since this side last wrote its messages here.
+    spare: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,9 +65,11 @@ impl Keepalive {
         for ticks in self.awaiting.iter_mut().chain(&mut self.owing).chain([&mut self.idle]) {
             *ticks += 1;
         }
+        self.spare = if spare { self.spare + 1 } else { 0 };
         if self.awaiting >= Some(SILENT_TICKS.max(timeout.div_duration_f32(TICK) as u32)) {
             KeepaliveVerdict::Silent
-        } else if self.idle >= if spare { SPARE_IDLE_TICKS } else { IDLE_TICKS } {
+        } else if self.spare >= SPARE_TICKS || self.idle >= if spare { SPARE_IDLE_TICKS } else { IDLE_TICKS }
+        {
             KeepaliveVerdict::Idle
         } else if self.owing.take_if(|ticks| *ticks >= ANSWER_TICKS).is_some() {
             KeepaliveVerdict::Answer

@@ -43,6 +43,7 @@ mod rotator;
 mod service;
 mod slowness;
 mod starting;
+mod superseded;
 mod tokens;
 pub mod upgraded;
 mod upkeep;

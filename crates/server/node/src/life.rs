@@ -110,6 +110,7 @@ async fn start(
     identity.certificate().check_role(tollgate_pki::Role::Node)?;
     crate::first_data::copy_once(config, &identity.certificate().name).await?;
     crate::upgraded::take_over(config, &identity.certificate().name).await?;
+    crate::superseded::check(config, &identity).await?;
     let api_listener = listen("api_listen", config.api_listen()).await?.into_std()?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
 

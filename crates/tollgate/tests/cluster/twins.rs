@@ -134,6 +134,27 @@ async fn a_hung_node_that_wakes_after_its_stand_in_counts_for_nothing_and_exits(
     cluster.audit().await;
 }
 
+#[tokio::test]
+async fn a_superseded_process_that_is_restarted_does_not_oust_its_successor() {
+    let mut cluster = TestCluster::start().await;
+    let (_dir, mut earlier) = back_up(&mut cluster, 1).await;
+    cluster.local.node_mut(1).kill();
+    earlier.node_mut(1).start().unwrap();
+    earlier.wait_until_ready().await.unwrap();
+    earlier.node_mut(1).pause();
+    cluster.local.start().await.unwrap();
+    let earlier = earlier.node_mut(1);
+    earlier.resume();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit").code(), Some(3));
+
+    earlier.start().unwrap();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit again").code(), Some(3));
+    assert!(cluster.local.node_mut(1).is_running());
+    cluster.local.node_mut(1).kill();
+    earlier.start().unwrap();
+    earlier.wait_until_ready().await.unwrap();
+}
+
 /// The first process saw the shard split off, and once took that as proof that no replica of it had to rejoin.
 #[tokio::test]
 async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_become() {

@@ -6,6 +6,9 @@
 //! So a replica that is about to outrank an unknown start first stays silent, while the replicas here that have joined ask
 //! their voters once more. A voter that knows of a higher start says so, and the process exits alone. Safety does not depend on
 //! any of this, so the wait is bounded: those other groups may have no majority.
+//!
+//! After a long hang no older group is left to ask, since each has replaced the process's replica. A process that has been absent
+//! in that way, and finds that an unknown start has held replicas meanwhile, takes that for its stand-in.
 
 use tollgate_probe::reached;
 
@@ -28,8 +31,17 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             has_asked = true;
         }
         check.waited += self.io.tuning.tick;
-        if has_asked && check.waited < CHECK_STANDING_FOR {
+        let rival = check.rival.filter(|&(start, _)| !self.io.earlier_starts.contains(start));
+        // A lane with no other replica cannot tell whether its process has been absent, so it gives the other lanes time.
+        let is_blind = || self.replicas.keys().all(|group| check.silent.contains(group));
+        if (has_asked || (rival.is_some() && !self.io.has_been_absent && is_blind()))
+            && check.waited < CHECK_STANDING_FOR
+        {
             reached("starts: a replica waited for its process's standing");
+            self.io.standing = Some(check);
+        } else if let Some((_, evidence)) = rival.filter(|_| self.io.has_been_absent && !has_asked) {
+            self.io.superseded.get_or_insert(evidence);
+            // The replicas stay silent until the process has ended.
             self.io.standing = Some(check);
         }
     }

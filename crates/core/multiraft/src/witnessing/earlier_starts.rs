@@ -19,6 +19,10 @@ impl EarlierStarts {
         self.0.entry(start).or_default();
     }
 
+    pub fn contains(&self, start: Incarnation) -> bool {
+        self.0.contains_key(&start)
+    }
+
     /// Two processes that start together may each take the other for the earlier. The lower incarnation then gives way first.
     pub fn must_outrank(&mut self, now: Now, own: Incarnation, rival: Incarnation) -> bool {
         let patience = OUTRANK_EARLIER_START_FOR * if own > rival { 2 } else { 1 };

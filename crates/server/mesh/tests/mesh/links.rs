@@ -79,6 +79,21 @@ async fn crossed_dials_lose_nothing_and_leave_one_link() {
 }
 
 #[tokio::test]
+async fn neither_of_two_processes_of_one_node_is_left_deaf() {
+    let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
+    b.reach(&a, REPLICATION).await;
+    let twin = MeshTestNode::start(&authority, LEDGER, 2, MeshRouting::Direct).await;
+    twin.mesh.set_addresses([a.entry()]);
+    twin.reach(&a, REPLICATION).await;
+    until("the first is written to again", || {
+        [&b, &twin].iter().for_each(|it| it.send(&a, REPLICATION, b""));
+        a.send(&b, REPLICATION, b"");
+        !b.take_messages().is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_silent_link_is_closed_and_dialled_again() {
     let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;

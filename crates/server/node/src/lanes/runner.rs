@@ -264,7 +264,10 @@ impl<'a> LaneRunner<'a> {
         self.lane.poll(now, &mut self.output);
         if let Some(Superseded { group, reported_by }) = self.output.superseded {
             let reported_by = tollgate_operator::names(self.lane.view(), [reported_by].into_iter());
-            process::exit_superseded(format_args!("{reported_by} has heard from it in group {group}"));
+            crate::superseded::exit(
+                &self.shared.data_dir,
+                &format!("{reported_by} has heard from it in group {group}"),
+            );
         }
         self.send_messages();
         self.shared.spans.add(self.lane.take_spans());

@@ -6,7 +6,7 @@ use tollgate_topology::ChangeKind;
 
 use super::{Lure, withstands};
 use crate::cluster::{Cluster, Name, node, short_logs};
-use crate::process::{Input, SHARD};
+use crate::process::{Input, Packet, SHARD};
 use crate::staging::UPPER;
 
 impl Cluster {
@@ -194,6 +194,52 @@ fn a_hung_process_does_not_take_its_stand_in_with_it() {
         assert_eq!(String::from_iter(cluster.exited.iter().map(|it| it.0)), "b");
         cluster.recover();
     }
+}
+
+/// The first process wakes to find only new replicas, in a group that it has held or in one that it never has.
+#[test]
+fn a_process_that_has_hung_while_its_replicas_were_rebuilt_does_not_oust_its_stand_in() {
+    for group in [SHARD, UPPER] {
+        let mut cluster = Cluster::form();
+        cluster.at('b').is_paused = true;
+        cluster.run(2.0);
+        cluster.move_replicas(SHARD, "bd");
+        cluster.split();
+        cluster.start_twin('b', false);
+        cluster.run(3.0);
+        cluster.move_replicas(group, "db");
+        cluster.heal();
+        // Peers write only to the newest link.
+        cluster.link("abcd123");
+        cluster.run(5.0);
+        cluster.heal();
+        cluster.run(10.0);
+        assert_eq!(String::from_iter(cluster.exited.iter().map(|it| it.0)), "b");
+        assert!(cluster.commits_within(3.0, group, "x"));
+    }
+}
+
+/// It meets a start that its disk has forgotten only after it was cut off for long.
+#[test]
+fn a_start_on_an_old_disk_does_not_take_its_predecessor_for_a_stand_in() {
+    let mut cluster = Cluster::form();
+    let old = cluster.image('b');
+    cluster.restart('b');
+    cluster.run(3.0);
+    cluster.split();
+    cluster.move_replicas(UPPER, "bd db");
+    cluster.start('b', old);
+    let hide_upper = |cluster: &mut Cluster| {
+        cluster.in_flight.retain(|it| !matches!(it, (_, 'b', Packet::Replica(_, it)) if it.group() == UPPER));
+        false
+    };
+    cluster.reaches(3.0, hide_upper);
+    cluster.link("acd123");
+    cluster.run(2.0);
+    cluster.move_replicas(SHARD, "bd");
+    cluster.heal();
+    cluster.run(10.0);
+    assert!(cluster.exited.is_empty());
 }
 
 /// A start of `b` is paused with its partners' answers still on their way, while a later one stores x and ends.
