@@ -73,12 +73,6 @@ def test_one_cut_link_is_believed(scene):
         play(scene)
 
 
-@pytest.mark.parametrize("scene", ["upgrade_puts_down_nodes_together", "upgrade_beside_a_hung_node"])
-def test_upgrade_beside_absent_nodes(scene):
-    with known_bug("upgrade-beside-absent-nodes", SHOWN):
-        play(scene)
-
-
 def test_rebuild_amid_a_move():
     with known_bug("rebuild-amid-a-move", SHOWN):
         play("rebuild_amid_a_move")

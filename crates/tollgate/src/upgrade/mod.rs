@@ -5,6 +5,7 @@
 //! archive, as in a restore. Each step leaves a note there, so the command may be killed and repeated, from any machine.
 
 mod departures;
+mod layout;
 mod old_cluster;
 mod proof;
 mod raise;
@@ -179,12 +180,13 @@ impl Upgrade {
 
     /// Returns what the nodes start from.
     async fn found(&self, mut proof: Proof) -> Result<Vec<u8>> {
-        self.witnesses.write(&self.witnesses.lay_out(self.ledger, &proof.inheritance)?)?;
+        self.witnesses.write(&self.witnesses.lay_out(self.ledger, &proof.inheritance, &proof.running)?)?;
         self.witnesses.local.iter().try_for_each(LocalCluster::save)?;
         self.await_departures(&proof).await?;
         let revoked = self.revocations().await?;
         proof.inheritance.credentials.retain(|it| !revoked.contains(&it.token_sha256));
-        let mut genesis = Genesis { revoked, ..self.witnesses.lay_out(self.ledger, &proof.inheritance)? };
+        let mut genesis =
+            Genesis { revoked, ..self.witnesses.lay_out(self.ledger, &proof.inheritance, &proof.running)? };
 
         let (old, complete) = (self.old_epoch().await?, (&proof.contents, Timestamp(proof.time_us)));
         let plan = Plan::of_complete_archive(&old, complete, self.ledger.issuer, &self.scratch).await?;

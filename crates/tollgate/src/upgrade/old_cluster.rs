@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::time::timeout;
 use tollgate_admin::{Admin, CredentialInfo, Error, Settings};
 use tollgate_client::ConnectArgs;
 use tollgate_directory::{Credential, NodeRecord};
@@ -16,6 +18,9 @@ use tollgate_topology::{GroupId, IdRange, NodeId};
 
 const COPY_THE_VIEW: &str =
     "Copy the file `view` from the data directory of a running node, and name it with --view";
+
+/// A look waits this long for a node that the directory finds down, and that may hang.
+const ABSENT_AFTER: Duration = Duration::from_secs(1);
 
 pub struct OldCluster {
     /// Files that may be a node's view. The newest counts.
@@ -77,9 +82,13 @@ impl OldCluster {
     /// The first of its nodes that answers, which must serve this ledger.
     pub async fn connect(&self, ledger: Ledger) -> Result<Admin> {
         let mut failure = anyhow::anyhow!("it has no node");
-        for node in self.view()?.nodes.iter().filter(|it| !it.lifecycle.is_retired()) {
+        let (view, mut answers) = (self.view()?, FuturesUnordered::new());
+        for node in view.nodes.iter().filter(|it| !it.lifecycle.is_retired()) {
             let (url, admin) = (&node.profile.api_address, self.admin(&node.profile.api_address)?);
-            match admin.get::<Ledger>("/v1/ledger").await {
+            answers.push(async move { (url, admin.get::<Ledger>("/v1/ledger").await, admin) });
+        }
+        while let Some((url, answer, admin)) = answers.next().await {
+            match answer {
                 Ok(served) if served == ledger => return Ok(admin),
                 Ok(_) => bail!("{url} serves another ledger than that of --admin-dir"),
                 Err(error) => failure = anyhow::Error::new(error).context(url.clone()),
@@ -126,7 +135,9 @@ impl OldCluster {
 
     async fn page(&self, node: &NodeStatus) -> Result<Metrics> {
         let admin = self.admin(&node.api_address)?;
-        ensure!(admin.get::<Value>("/v1/node").await?["id"] == node.id.0, "another node answers there");
+        let patience = if node.up { Duration::MAX } else { ABSENT_AFTER };
+        let found = timeout(patience, admin.get::<Value>("/v1/node")).await??;
+        ensure!(found["id"] == node.id.0, "another node answers there");
         Ok(Metrics(admin.metrics().await?))
     }
 
@@ -260,4 +271,19 @@ impl Metrics {
 
 fn shard_label(shard: GroupId) -> String {
     format!(r#"{{shard="{shard}"}}"#)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_look_does_not_wait_long_for_a_node_that_hangs() {
+        let hung = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let api_address = format!("http://{}", hung.local_addr().unwrap());
+        let node = NodeStatus { id: NodeId(1), name: "hung".into(), api_address, up: false };
+        let (views, data_dirs, connect, admin_dir) = Default::default();
+        let old = OldCluster { views, data_dirs, connect, admin_dir };
+        assert!(timeout(15 * ABSENT_AFTER, old.page(&node)).await.is_ok_and(|page| page.is_err()));
+    }
 }

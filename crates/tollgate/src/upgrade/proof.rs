@@ -51,9 +51,9 @@ impl Upgrade {
     pub(super) async fn await_quiet(&self) -> Result<Inheritance> {
         let started = Instant::now();
         let inheritance =
-            until(self.patience, async || self.inheritance(&self.old.look(self.ledger).await?).await);
+            until(self.patience, async || self.inheritance(&self.old.look(self.ledger).await?).await).await?;
         // Whatever is wrong with them shows now, and they can go to their machines while clients still pay.
-        self.witnesses.write(&self.witnesses.lay_out(self.ledger, &inheritance.await?)?)?;
+        self.witnesses.write(&self.witnesses.lay_out(self.ledger, &inheritance, &inheritance.nodes)?)?;
 
         eprintln!("Checking the archive, and exporting its coins...");
         let source = Source::open(self.files.iter().map(|it| it.store.clone()).collect(), Some(0)).await?;

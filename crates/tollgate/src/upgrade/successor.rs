@@ -1,18 +1,16 @@
 //! The cluster that follows the old one: the same nodes, tokens and authority, and its first witnesses.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
-use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, TagKey};
+use tollgate_directory::{Genesis, NodeRecord};
 use tollgate_durable::sync_name;
 use tollgate_local::LocalCluster;
 use tollgate_payment::Ledger;
 use tollgate_pki::Authority;
-use tollgate_topology::NodeId;
 use tollgate_witness_rules::DiskId;
 use toml::Table;
 
@@ -64,31 +62,9 @@ impl FirstWitnesses {
         })
     }
 
-    /// It draws nothing at random, so that a repeat founds the same cluster. Nodes fill in the tag key.
-    pub fn lay_out(&self, ledger: Ledger, old: &Inheritance) -> Result<Genesis> {
-        // A machine has had an ID for each of its disks. A name that is left with only removed ones must stay revoked.
-        let mut by_name = BTreeMap::<&str, &NodeRecord>::new();
-        for node in old.nodes.iter().filter(|it| it.lifecycle != NodeLifecycle::Replaced) {
-            let known = by_name.entry(&node.profile.name).or_insert(node);
-            *known = if node.lifecycle == NodeLifecycle::Removed { known } else { node };
-        }
-        let mut nodes = Vec::from_iter(by_name.into_values());
-        nodes.sort_by_key(|it| it.id);
-        let found_by = |is_founder: fn(NodeLifecycle) -> bool| {
-            let (founders, others): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| is_founder(it.lifecycle));
-            let profiles = founders.iter().map(|it: &&NodeRecord| it.profile.clone()).collect();
-            let (replication, credentials) = (old.replication, old.credentials.clone());
-            let mut genesis =
-                Genesis::lay_out(ledger, TagKey([0; 16]), profiles, replication, credentials, old.settings)?;
-            for node in others {
-                genesis.nodes.push(NodeRecord { id: NodeId(genesis.nodes.len() as u32 + 1), ..node.clone() });
-            }
-            anyhow::Ok(genesis)
-        };
-        // A node that is given up or draining gets shards only if the others are too few.
-        let genesis =
-            found_by(|it| it == NodeLifecycle::Active).or_else(|_| found_by(|it| !it.is_retired()))?;
-
+    /// A repeat founds the same cluster.
+    pub fn lay_out(&self, ledger: Ledger, old: &Inheritance, running: &[NodeRecord]) -> Result<Genesis> {
+        let genesis = super::layout::lay_out(ledger, old, running)?;
         self.founders.add_witnesses(Genesis { epoch: 1, ..genesis }, |name| {
             let hash = Sha256::new_with_prefix(ledger.id.0).chain_update(name).finalize();
             DiskId(u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer")))
