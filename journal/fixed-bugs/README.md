@@ -180,6 +180,7 @@
 - [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [One lost file of the archive lost acked payments](one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](one-very-slow-follower.md)
+- [One zone could come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
 - [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
@@ -352,6 +353,7 @@
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
+- [The upgrade from 657d967a went wrong beside absent nodes](upgrade-beside-absent-nodes.md)
 - [`upgrade` said "The upgrade is finished", and had raised no format](upgrade-says-finished.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)
@@ -371,4 +373,5 @@
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
+- [A node that had hung ousted its replacement](woken-twin-ousts-its-replacement.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)

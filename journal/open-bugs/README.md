@@ -22,7 +22,6 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
-- [One zone can come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
 - [A token's quota of coins is miscounted both ways](quota-of-coins-miscounts.md)
 - [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
 - [A removed node is still let in](removed-node-is-let-in.md)
@@ -38,8 +37,6 @@
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
 - [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
-- [The upgrade from 657d967a goes wrong beside absent nodes](upgrade-beside-absent-nodes.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
 - [A burst of wide sweeps takes a node past its memory limit](wide-sweeps-fill-memory.md)
-- [A node that hung ousts its replacement](woken-twin-ousts-its-replacement.md)
