@@ -73,6 +73,8 @@ impl<'a> Succession<'a> {
     /// witness that answers, which cannot be undone.
     pub async fn take_over(&mut self) -> Result<()> {
         try_join_all(self.books.iter().map(Notebook::store_id)).await?;
+        // A node may have stored other IDs first.
+        self.read_notes().await?;
         self.announce().await?;
         let note = Note::Plan(PlannedStores::of(&self.notes.visited));
         try_join_all(self.books.iter().map(|it| it.write(&note))).await?;

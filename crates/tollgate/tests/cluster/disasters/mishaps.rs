@@ -3,9 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use tollgate_archive::{Archive, RestoreClaims};
+use tollgate_archive::{Archive, Notebook, RestoreClaims};
 use tollgate_client::{FoundPayment, PaymentState};
 use tollgate_directory::Settings;
+use tollgate_pki::Authority;
+use tollgate_restore::{OldAdmin, OldEpoch, Statements, Succession};
 
 use super::*;
 
@@ -150,4 +152,35 @@ async fn a_drills_own_payments_pass_its_audit() {
         assert_eq!(crate::index::balance(&index, old.alice.public()).await, 10);
     }
     old.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_plan_is_not_its_own_rival_if_a_node_gives_the_stores_their_ids_meanwhile() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    old.local.kill_all();
+    let (folder, stores) = (old.local.dir(), old.local.archive_dirs());
+    for store in &stores {
+        let unnamed = ["-rf", "identities", "epochs/000000/notes"];
+        assert!(Command::new("rm").args(unnamed).current_dir(store).status().unwrap().success());
+    }
+    let names = Vec::from_iter(stores.iter().map(|it| it.display().to_string()));
+    let stores = Vec::from_iter(stores.iter().map(|it| Store::directory(it).unwrap()));
+    let epoch = OldEpoch::open(names.iter().cloned().zip(stores.clone()).collect(), None).await.unwrap();
+    let addresses = old.local.witnesses().iter().map(|it| it.peer_address.to_string()).collect();
+    let admin =
+        OldAdmin { witnesses: Some((Authority::load(&folder.join("admin")).unwrap(), addresses)), stores: 2 };
+    let stated = Statements {
+        old_cluster_is_stopped: false,
+        nothing_else_survives: false,
+        given_up_plans: Vec::new(),
+    };
+    let mut succession = Succession::look(&epoch, names.clone(), admin, stated).await.unwrap();
+
+    for (name, store) in names.into_iter().zip(stores) {
+        let archive = Archive::open(store, old.ledger.id, 0, Default::default()).await.unwrap();
+        assert!(archive.store_id().await.unwrap().is_none());
+        Notebook::open(&archive, name, 0).await.unwrap().store_id().await.unwrap();
+    }
+    succession.take_over().await.unwrap();
+    Plan::make(folder, "");
 }
