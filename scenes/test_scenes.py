@@ -47,11 +47,6 @@ def test_quota_of_coins_miscounts(scene):
         play(scene)
 
 
-def test_wide_sweeps_fill_memory():
-    with known_bug("wide-sweeps-fill-memory", SHOWN):
-        play("wide_sweeps")
-
-
 def test_revoked_token_gets_answers():
     with known_bug("revoked-token-gets-answers", SHOWN):
         play("revoked_token_reads_the_ledger")
@@ -60,11 +55,6 @@ def test_revoked_token_gets_answers():
 def test_repeated_revoke_hits_a_new_token():
     with known_bug("repeated-revoke-hits-a-new-token", SHOWN):
         play("revoke_repeat_hits_new_token")
-
-
-def test_malformed_payments_are_free():
-    with known_bug("malformed-payments-are-free", SHOWN):
-        play("malformed_payments_are_free")
 
 
 @pytest.mark.parametrize("scene", ["unseen_witness_restart", "one_cut_link_stops_repairs"])

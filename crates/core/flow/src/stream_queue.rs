@@ -11,7 +11,7 @@
 use std::{collections::VecDeque, ops::Range, time::Duration, vec};
 
 use bytes::Bytes;
-use tollgate_payment::ClientRequest;
+use tollgate_payment::{ClientRequest, Header};
 
 use crate::{Cause, Demand};
 
@@ -30,16 +30,24 @@ const FLOOD_LASTS: Duration = Duration::from_millis(250);
 const HEAVY_PERCENT: u64 = 133;
 /// A P-256 signature cannot join a batch, so a byte of a proof may cost this many others.
 const PROOF_BYTE_COST: u64 = 12;
+/// An input may lie on another shard. It is then a call, a queued write and a claim on every replica, which hold this much.
+const CLAIM_COST: u64 = 2048;
+/// The least cost of a payment covers this many inputs. Signatures already bound how fast such payments can begin.
+const ORDINARY_INPUTS: u16 = 8;
 
 /// A request, with the tag that its client chose.
 pub type TaggedRequest = (u64, ClientRequest<Bytes>);
 
 /// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
+/// Proofs and claims cost far more than their bytes.
 pub fn cost(request: &ClientRequest<Bytes>) -> u64 {
     match request {
         ClientRequest::Submit(bytes) => {
-            let proofs = tollgate_payment::Header::read(bytes).map_or(0, |header| header.proof_bytes);
-            256 + bytes.len() as u64 + PROOF_BYTE_COST * u64::from(proofs)
+            let beyond_bytes = Header::read(bytes).map_or(0, |Header { inputs, proof_bytes, .. }| {
+                PROOF_BYTE_COST * u64::from(proof_bytes)
+                    + CLAIM_COST * u64::from(inputs.saturating_sub(ORDINARY_INPUTS))
+            });
+            256 + bytes.len() as u64 + beyond_bytes
         }
         ClientRequest::Status(_) | ClientRequest::Coin(_) => 96,
     }

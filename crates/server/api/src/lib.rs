@@ -15,6 +15,7 @@ mod http;
 mod linger;
 mod look_up_room;
 mod lookup;
+mod malformed;
 mod memory;
 mod meter;
 mod quota;

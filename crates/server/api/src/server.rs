@@ -4,6 +4,7 @@ use std::{future::poll_fn, io, net::IpAddr, pin::pin, sync::Arc, time::Duration}
 
 use axum::body::Body;
 use axum::http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
+use axum::middleware::from_fn_with_state;
 use axum::{Extension, Router, response::IntoResponse};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -22,6 +23,7 @@ use crate::account::{Account, ClientQuotas, Refused};
 use crate::anonymous::{Allowance, AllowanceSpent, AnonymousConnection, AnonymousPool, MeteredSocket};
 use crate::backlog::{Backlog, STREAM_WINDOW_BYTES};
 use crate::linger::{Linger, UnreadBody};
+use crate::malformed::charge_bad_requests;
 use crate::memory::{ConnectionMemory, MemoryPool};
 use crate::quota::{Quota, Share, keep_until_end_of};
 use crate::{ApiError, Service, grpc, http};
@@ -207,10 +209,11 @@ impl ApiServer {
         let stopping = CancellationToken::new();
         let _stop_if_dropped = stopping.drop_guard_ref();
         let with_payments = |routes: Router| {
+            let charged = from_fn_with_state(service.clone(), charge_bad_requests);
             routes
-                .merge(http::routes(service.clone()))
+                .merge(http::routes(service.clone()).route_layer(charged.clone()))
                 .method_not_allowed_fallback(http::wrong_method)
-                .merge(grpc::routes(service.clone(), limits, stopping.clone()))
+                .merge(grpc::routes(service.clone(), limits, stopping.clone()).route_layer(charged))
                 .fallback(http::no_such_route)
                 .layer(Extension(service.clone()))
         };

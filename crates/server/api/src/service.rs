@@ -103,6 +103,11 @@ pub trait Service: Send + Sync + 'static {
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
     fn ask(&self, caller: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
 
+    /// Charges the least cost to the caller's rate limit, for a request that does not go through [`ask`](Self::ask).
+    fn charge_one(&self, _caller: Caller) -> Result<(), Retry> {
+        Ok(())
+    }
+
     /// The watermark of the shard that has this ID, as of some moment during the call. `None` means "retry".
     fn watermark(&self, _caller: Caller, _id: PaymentId) -> BoxFuture<'_, Option<Watermark>> {
         Box::pin(async { None })

@@ -53,9 +53,7 @@ impl PublicService {
 
     /// Charges the caller for one look-up, and returns whether it may be answered.
     fn admit_look_up(&self, caller: Caller) -> bool {
-        let look_up = [(0, ClientRequest::Status(PaymentId([0; 32])))];
-        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| limit.charge(&look_up));
-        excess.is_none() && self.why_not_now(caller).is_none()
+        self.charge_one(caller).is_ok() && self.why_not_now(caller).is_none()
     }
 
     async fn ask_shard(&self, caller: Caller, op: Op) -> Option<ShardReply> {
@@ -190,6 +188,12 @@ impl Service for PublicService {
         request: FeedRequest,
     ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
         feed::start_call(self.feed.clone(), client, request)
+    }
+
+    fn charge_one(&self, caller: Caller) -> Result<(), Retry> {
+        let look_up = [(0, ClientRequest::Status(PaymentId([0; 32])))];
+        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| limit.charge(&look_up));
+        excess.map_or(Ok(()), |(_, retry)| Err(retry))
     }
 
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {

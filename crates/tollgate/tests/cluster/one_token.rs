@@ -48,11 +48,6 @@ async fn first_cursor(endpoint: &Endpoint) -> FeedCursor {
     reader.cursor().clone()
 }
 
-fn resident_mb(cluster: &TestCluster, node: usize) -> u64 {
-    let process = procfs::process::Process::new(cluster.local.node(node).pid().unwrap() as i32);
-    process.and_then(|it| it.statm()).map_or(0, |it| (it.resident * procfs::page_size()) >> 20)
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cursor_with_invented_places_does_not_fill_a_node() {
     /// A token may have 32.

@@ -180,6 +180,11 @@ pub fn with_token<T>(token: &str, message: T) -> tonic::Request<T> {
     request
 }
 
+pub fn resident_mb(cluster: &TestCluster, node: usize) -> u64 {
+    let process = procfs::process::Process::new(cluster.local.node(node).pid().unwrap() as i32);
+    process.and_then(|it| it.statm()).map_or(0, |it| (it.resident * procfs::page_size()) >> 20)
+}
+
 pub fn new_key() -> SecretKey {
     SecretKey::from_seed(&rand::random())
 }

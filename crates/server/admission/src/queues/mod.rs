@@ -237,9 +237,11 @@ impl Admission {
                     return false;
                 }
                 let room = if is_look_up { room + room / 4 } else { room };
-                let free = room.saturating_sub(all + total);
-                let fits = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
-                total += if fits { cost(request) } else { 0 };
+                let (free, cost) = (room.saturating_sub(all + total), cost(request));
+                let has_share = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
+                // A few wide payments, each from another client, must not take the last of the room.
+                let fits = has_share && (cost <= BATCH_COST || 2 * cost <= free);
+                total += if fits { cost } else { 0 };
                 !fits
             }));
         }

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tollgate_payment::{ClientRequest, PaymentId, Verdict};
+use tollgate_payment::{Amount, ClientRequest, Draft, Input, Output, PaymentId, PublicKey, Verdict};
 
 use super::*;
 
@@ -344,4 +344,25 @@ fn an_offer_does_not_leave_the_lock_with_a_thread_that_has_yet_to_run() {
     println!("the lock was held after {locked} of {OFFERS} offers");
     // The kernel may now and then interrupt the signature thread in the microseconds for which it needs the lock.
     assert!(locked < OFFERS / 5);
+}
+
+#[test]
+fn wide_sweeps_are_admitted_by_their_claims_and_leave_room_for_others() {
+    let (owner, amount) = (PublicKey([1; 32]), |it| Amount::new(it).unwrap());
+    let inputs =
+        (0..2048).map(|index| Input { coin: PaymentId([0; 32]).coin(index), owner, amount: amount(1) });
+    let sweep = Draft::repeatable_transfer(inputs.collect(), vec![Output { owner, amount: amount(2048) }]);
+    let sweep = sweep.seal().unwrap().with_signatures(&[[0; 64]]).unwrap();
+    // This is the room of a node that may use 512 MiB. An open claim was measured to hold about 2 KiB.
+    let (admission, now) = (Admission::new(64 << 20, Arc::default()), Instant::now());
+    let (mut tills, mut shop) = (Vec::from_iter((2..32).map(TestClient::of)), TestClient::of(1));
+    let mut admitted = 0;
+    for till in &mut tills {
+        till.bytes = sweep.bytes().clone();
+        till.ask(&admission, now, 1000);
+        admitted += 1000 - till.refused(RetryReason::Overloaded);
+    }
+    assert!((3..=16).contains(&admitted), "{admitted} sweeps");
+    shop.ask(&admission, now, 1000);
+    assert_eq!(shop.refused(RetryReason::Overloaded), 0);
 }

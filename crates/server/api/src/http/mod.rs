@@ -112,7 +112,7 @@ async fn submit(
     State(service): Node,
     JsonBody(caller, submission): JsonBody<Submission>,
 ) -> Result<Json<PaymentReply>, ApiError> {
-    let payment = submission.into_payment()?;
+    let payment = submission.into_payment().map_err(|reason| service.reject_malformed(caller, reason))?;
     let answer = service.ask_one(caller, ClientRequest::Submit(payment.bytes().clone())).await;
     replies::accepted(answer)?;
     Ok(Json(PaymentReply::accepted(payment.id())))
@@ -145,7 +145,7 @@ async fn submit_batch(
             let answer = answers.next().expect("each request has an answer");
             Outcome::new(Some(payment.id()), replies::accepted(answer))
         }
-        Err(invalid) => Outcome::new(None, Err(invalid)),
+        Err(invalid) => Outcome::new(None, Err(service.reject_malformed(caller, invalid))),
     });
     Ok(Json(BatchReply { outcomes: outcomes.collect() }))
 }

@@ -1,0 +1,17 @@
+# A burst of wide sweeps took a node past its memory limit
+
+- **Outcome:** Fixed.
+- **Test:** `wide_sweeps_are_admitted_by_their_claims_and_leave_room_for_others`
+- **Cost:** A node with four cores works on at most 14 payments of 2,048 inputs at once, and tells the rest `overloaded`. Payments of up to eight inputs count as before.
+
+## How it showed
+
+An independent tester of the core (a model) sent a thousand payments of 2,048 inputs at once, with no fault. Nodes reached 973 MiB of a limit of 512, and over 80% of another token's purchases were refused.
+
+## The cause
+
+Admission counted a payment by its bytes, 74 for an input. But each input becomes a call, a queued write and a claim on every replica. One signature covers them all, so its check did not slow them down either.
+
+## The fix
+
+Each input beyond the eighth counts 2 KiB more, in the node's room and in the fair queue. A payment that large is admitted only if it leaves as much room as it takes, or thirty tokens with one sweep each would still fill a node.
