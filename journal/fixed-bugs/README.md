@@ -1,5 +1,6 @@
 # Fixed bugs
 
+- [A plan took itself for another restore](a-plan-was-its-own-rival.md)
 - [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)
 - [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
 - [`witness abandon` timed out beside a silent store and a silent node](abandoning-times-out.md)
@@ -151,6 +152,7 @@
 - [A segment of an ended epoch that every store had lost raised no alarm](lost-segment-of-an-ended-epoch.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
 - [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
+- [Malformed payments were not charged to a rate limit](malformed-payments-are-free.md)
 - [A damaged `archive.json` was never repaired, and stopped all archiving](manifest-was-never-repaired.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)
@@ -371,6 +373,7 @@
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
+- [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 - [A node that had hung ousted its replacement](woken-twin-ousts-its-replacement.md)

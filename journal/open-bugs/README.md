@@ -17,7 +17,6 @@
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
 - [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
-- [Malformed payments are not charged to a rate limit](malformed-payments-are-free.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
@@ -39,4 +38,3 @@
 - [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
-- [A burst of wide sweeps takes a node past its memory limit](wide-sweeps-fill-memory.md)
