@@ -56,8 +56,7 @@ Those marks may cover acks that only the backup's disks have, so the newest disk
 - **No shard commits until all have compared themselves with the archive.** One dead shard would then stop all the others.
 - **Drop the marks of a start that accepted no payment.** Its shards have also stored watermarks, and the newest disks may have unarchived payments below those.
 
-### Why the restore must do without the witnesses
+### Why the restore must do without the marks
 
 We first tried `plan --retire`, and salvaged all three newest disks. The marks of the mistaken start outranked the true ones, so the plan said `missing none` and left out 11 of 12 unarchived acks.
-Salvage without witnesses found such an ack, but `plan` refused it, since it lay below a watermark that the mistaken start had stored. So the runbook restores without witnesses, which at least reports those acks as `maybe_lost`.
-`a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_to_its_loss` follows it.
+Salvage without witnesses found such an ack, but `plan` refused it, since it lay below a watermark that the mistaken start had stored. So after such a start, [a plan believes neither marks nor watermarks](../fixed-bugs/plan-believes-a-backup.md).

@@ -1,5 +1,6 @@
 //! The state that the archiver's tasks share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
 use tollgate_payment::Rotation;
 use tollgate_storage::Storage;
-use tollgate_topology::{ClientId, NodeId};
+use tollgate_topology::{ClientId, GroupId, NodeId};
 
 use crate::health::ArchiveFigures;
 use crate::old_ids::Query;
@@ -48,6 +49,8 @@ pub struct Archiver {
     pub(crate) spool_reads: ReadRation<NodeId>,
     /// The same, for the pages of spools that are on disk.
     pub(crate) page_reads: ReadRation<NodeId>,
+    /// Where each shard's spool ended when it was last found to lack something that the archive has.
+    pub(crate) last_losses: parking_lot::Mutex<BTreeMap<GroupId, u64>>,
     /// How far the exports are behind, if that is too far.
     pub(crate) export_lag: parking_lot::Mutex<Option<Duration>>,
 }
@@ -79,6 +82,7 @@ impl Archiver {
             new_queries: new_queries.into(),
             spool_reads: ReadRation::new(READS_AT_ONCE),
             page_reads: ReadRation::new(PAGE_READS_AT_ONCE),
+            last_losses: Default::default(),
             export_lag: None.into(),
         }
     }

@@ -4,9 +4,13 @@
 //! spool, and it knows what each payment above its watermark has done to its range. A payment under a claim that it has
 //! forgotten is always above that watermark. `cold_start` in `tollgate-witness-model` checks these rules.
 //!
-//! The comparison only reads, and asks no other node. So neither a full store nor a silent panel holds it up.
+//! The comparison only reads, and asks no other node. So neither a full store nor a silent panel holds it up. A shard that fails
+//! it [tells the stores](Archive::note_went_back), for a restore to find.
 
-use futures::TryStreamExt;
+use std::time::Duration;
+
+use futures::{TryStreamExt, future::join_all};
+use tokio::time::timeout;
 use tollgate_archive::{Accepted, Archive, Error, Heard, Mirror, Recent, compute, hear_stores};
 use tollgate_lane::{Upload, UploadOutcome};
 use tollgate_payment::{Payment, SignedPayment};
@@ -14,6 +18,9 @@ use tollgate_topology::{GroupId, IdRange, Incarnation};
 
 use crate::archiver::Archiver;
 use crate::health::Work;
+
+/// A store that hangs delays the alarm by this much.
+const NOTE_WITHIN: Duration = Duration::from_secs(5);
 
 /// What a store has, and the shard lacks.
 enum Loss {
@@ -47,9 +54,18 @@ pub(super) async fn check(
         Err(Loss::Payment(id)) => (UploadOutcome::Failed, Some(format!("payment {id}"))),
     };
     health.note_checked(group);
-    match name {
-        Some(name) => health.note_failure(Work::Upload(group), &Error::Mismatch { name }),
-        None => health.note_over(Work::Upload(group)),
+    let Some(name) = name else {
+        archiver.last_losses.lock().remove(&group);
+        health.note_over(Work::Upload(group));
+        return outcome;
+    };
+    // A leader that was only deposed does not compare again before it has caught up.
+    let end = upload.slice.end.position;
+    if archiver.last_losses.lock().insert(group, end) == Some(end) {
+        let stores = archiver.archive.stores.stores().iter().filter_map(Mirror::opened);
+        // The next comparison tries again, a second later.
+        _ = timeout(NOTE_WITHIN, join_all(stores.map(Archive::note_went_back))).await;
+        health.note_failure(Work::Upload(group), &Error::Mismatch { name });
     }
     outcome
 }

@@ -96,6 +96,7 @@ impl<'a> Founding<'a> {
 
         let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
         let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
+            || plan.went_back != old.went_back
             || plan.rotations != old.source.rotations(plan.ledger.issuer).await?;
         let is_plan_stale = has_changed && !plan.is_drill();
         let root = |range: IdRange| {

@@ -22,6 +22,8 @@ pub struct OldEpoch {
     pub(crate) archives: Vec<Archive>,
     pub(crate) source: Source,
     pub(crate) followers: Vec<Tails>,
+    /// Its cluster was started from a backup. So no mark and no watermark proves that a payment was never accepted.
+    pub(crate) went_back: bool,
 }
 
 /// How far the names and the idle marks of a stream show that it has got.
@@ -51,7 +53,8 @@ impl OldEpoch {
             );
             archives.push(archive);
         }
-        Ok(Self { names, stores, archives, source, followers: Vec::new() })
+        let went_back = try_join_all(archives.iter().map(Archive::went_back)).await?.contains(&true);
+        Ok(Self { names, stores, archives, source, followers: Vec::new(), went_back })
     }
 
     /// Makes a follower's store one more source of payments.
@@ -74,6 +77,9 @@ impl OldEpoch {
     }
 
     pub async fn read_marks(&self) -> Result<Option<LastMarks>> {
+        if self.went_back {
+            return Ok(Some(LastMarks::new()));
+        }
         let marks = try_join_all(self.tails().map(async |it| it.read_marks().await)).await?;
         Ok(marks.into_iter().flatten().next())
     }

@@ -83,6 +83,9 @@ pub struct Plan {
     /// The number of payments that are left out because too few of their shard's disks are salvaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unproved: Option<NonZeroU64>,
+    /// The old cluster was started from a backup, so any payment of the epoch may be lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) went_back: bool,
 }
 
 /// The end of an old shard's stream.
@@ -105,7 +108,7 @@ impl Plan {
     ) -> Result<Self> {
         old.source.check_founder(choice.issuer).await?;
         let (traces, marks) = (old.traces().await?, testimony.marked());
-        let complete = old.source.lowest_stream_watermark().await?;
+        let complete = old.complete_until(choice.issuer, old_cluster).await?;
         let cut = choose_cut(old, complete, choice.until)?;
 
         let (mut count, mut latest, mut longest) = (0, cut, 0);
@@ -120,20 +123,20 @@ impl Plan {
         if choice.until.is_none() {
             check_gaps(&traces, archived.iter().map(|it| it.cursor).chain(unattached), complete)?;
         }
-        let is_retired = old_cluster == OldCluster::Retired;
-        if is_retired && testimony.check_retired().is_ok() {
+        let believes_marks = old_cluster == OldCluster::Retired && !old.went_back;
+        if believes_marks && testimony.check_retired().is_ok() {
             check_marks(old, &traces, &ends, &marks)?;
         }
         let streams = Vec::from_iter(ends.iter().map(|end| Stream {
             held: end.held.clone(),
-            watermark: complete.max(end.watermark),
-            missing: is_retired.then(|| most_missing(end, &marks)),
+            watermark: if old.went_back { complete } else { complete.max(end.watermark) },
+            missing: believes_marks.then(|| most_missing(end, &marks)),
         }));
-        let times = streams.iter().map(|it| it.watermark).chain(marks.iter().map(|it| it.bounds.time.0));
+        let times = ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
         let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
-        let time = times.chain((!is_retired).then_some(choice.clock.0)).fold(latest, u64::max);
+        let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
 
         let totals = old.unspent(cut, scratch).await?.totals();
         let (ids_from, lifetime) = (old.sealed_below(cut).await?, totals.longest_lifetime.0);
@@ -158,6 +161,7 @@ impl Plan {
             rotations,
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
+            went_back: old.went_back,
         };
         if !choice.does_without_rotation {
             plan.check_rotations(totals.last_issuer, &survivors)?;
@@ -180,6 +184,11 @@ impl Plan {
             .max(Duration::from_secs(lifetime.max(longest)))
             .saturating_add(MOST_CLOCK_DOUBT);
         plan.holes = plan.find_holes(&marks, choice.until.is_some(), lifetime);
+        if plan.went_back {
+            // Nothing says how old the backup was, or which watermarks were stored since.
+            let opened = Expiry(Timestamp(old.opened_at()).seconds().try_into()?);
+            plan.holes.iter_mut().for_each(|hole| hole.first_expiry = opened);
+        }
         Ok(plan)
     }
 

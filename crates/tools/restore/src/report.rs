@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tollgate_archive::names;
 use tollgate_export::show_time;
 
 use crate::{OldCluster, Plan};
@@ -40,6 +41,13 @@ impl fmt::Display for Plan {
                 true => writeln!(f, "cover     {cover}")?,
                 false => writeln!(f, "--cover would keep the dropped payments, for {cover}.")?,
             }
+        }
+        if self.went_back {
+            writeln!(
+                f,
+                "The cluster was started from a backup, as {} says. Salvage most of each shard's newest disks.",
+                names::went_back(*epoch)
+            )?;
         }
         match self.old_cluster {
             OldCluster::Retired => Ok(()),

@@ -34,6 +34,7 @@ pub(crate) struct Survivors {
 /// The payments beyond the cut that have been read, by which each further source is checked.
 struct Seen<'a> {
     cut: u64,
+    believes_watermarks: bool,
     archived: &'a [StreamEnd],
     serials: HashMap<PaymentId, u64>,
     /// Those of tails, by their shard and serial.
@@ -53,7 +54,7 @@ impl OldEpoch {
             progress.inc(1);
             wanted.extend(Some(accepted).filter(&mut is_wanted));
         };
-        let files = self.tail_files(cut).await?;
+        let files = self.tail_files(if self.went_back { 0 } else { cut }).await?;
         let mut serials = HashMap::new();
         let read = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, |it| {
             serials.extend((!files.is_empty()).then_some((it.id, it.serial)));
@@ -63,14 +64,14 @@ impl OldEpoch {
         let (unattached_tails, unattached) = self.unattached(&archived).await?;
         // The marks of a retired cluster know better.
         let Election { taken, undecided } = match old_cluster {
-            OldCluster::StatedStopped => Election::among(self.log_ends().await?),
-            OldCluster::Retired | OldCluster::LeftRunning => Election::default(),
+            OldCluster::Retired | OldCluster::LeftRunning if !self.went_back => Election::default(),
+            _ => Election::among(self.log_ends().await?),
         };
         let others =
             [("a stream whose split is not archived", unattached_tails), ("a file of tails/*/*/logs", taken)];
 
-        let (mut seen, mut spans) =
-            (Seen { cut, archived: &archived, serials, ids: HashMap::new() }, Vec::new());
+        let (believes_watermarks, mut spans) = (!self.went_back, Vec::new());
+        let mut seen = Seen { cut, believes_watermarks, archived: &archived, serials, ids: HashMap::new() };
         let ledger = Ledger { id: self.source.signing_ledger(u64::MAX), issuer };
         let mut verifier = Verifier::new(ledger, Backend::fastest(), rand::random());
         let read = async |(name, copies): &(String, Vec<Tails>)| (name.clone(), read_any(name, copies).await);
@@ -114,6 +115,20 @@ impl OldEpoch {
             unarchived,
             unproved,
         })
+    }
+
+    /// The time up to which the archive has every payment that is at hand.
+    pub(crate) async fn complete_until(&self, issuer: PublicKey, old_cluster: OldCluster) -> Result<u64> {
+        let claimed = self.source.lowest_stream_watermark().await?;
+        let mut complete = claimed;
+        if self.went_back {
+            let lower = |it: &Accepted| {
+                complete = complete.min(it.timestamp - 1);
+                false
+            };
+            self.survivors((claimed, issuer), old_cluster, lower).await?;
+        }
+        Ok(complete)
     }
 
     /// Each file of tails that may matter, with the stores that have it.
@@ -169,7 +184,7 @@ impl Seen<'_> {
         let (known, is_archived) = (self.serials.get(&id).copied(), serial <= end.cursor.serial);
         let fits = match is_archived {
             true => timestamp <= self.cut || known == Some(serial),
-            false if timestamp <= end.watermark.max(self.cut) => false,
+            false if self.believes_watermarks && timestamp <= end.watermark.max(self.cut) => false,
             false => {
                 known.is_none_or(|it| it == serial)
                     && *self.ids.entry((range.first, serial)).or_insert(id) == id

@@ -2,12 +2,13 @@
 
 use tollgate_admin::AlarmKind;
 use tollgate_client::PaymentState;
+use tollgate_payment::Input;
 
 use super::*;
 use crate::old_disks::ALL;
 
-#[tokio::test]
-async fn a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_to_its_loss() {
+/// Returns the cluster, which runs on its newest disks again, with an archived coin and one that only those disks have.
+async fn start_from_a_backup() -> (TestCluster, Input, Input) {
     let mut old = TestCluster::start_as(spec(3)).await;
     let shards = old.shards().await;
     old.back_up().await;
@@ -30,10 +31,36 @@ async fn a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_t
 
     old.swap_disks(&ALL, &ALL);
     old.wait_until_a_loss_is_noticed().await;
+    (old, archived, unarchived)
+}
+
+#[tokio::test]
+async fn a_restore_without_witnesses_follows_a_start_from_a_backup_and_owns_up_to_its_loss() {
+    let (mut old, archived, unarchived) = start_from_a_backup().await;
     old.local.cut_power();
     let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     new.assert_spendable(&[archived]).await;
     let status = new.via(0).status(unarchived.coin.payment).await.unwrap();
     assert_eq!(status, PaymentState::MaybeLost { for_good: false });
+}
+
+#[tokio::test]
+async fn after_a_start_from_a_backup_the_plan_believes_no_mark_and_the_newest_disks_give_every_ack() {
+    let (mut old, archived, unarchived) = start_from_a_backup().await;
+    // The shard that had refused now serves, so its marks no longer show that anything went back.
+    assert_eq!(old.via(0).status(archived.coin.payment).await.unwrap(), PaymentState::Accepted);
+    old.local.kill_all();
+    let folder = old.local.dir();
+    assert_says(try_plan(folder, "--retire").unwrap(), "holes     in 4 of 4 shards");
+
+    for node in 0..2 {
+        let disk = old.local.node(node).data_dir();
+        try_restore(folder, &format!("salvage --admin-dir admin --data-dir {}", disk.display())).unwrap();
+    }
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    new.assert_spendable(&[archived, unarchived]).await;
+    assert_eq!(new.audit().await.unspent, 20);
+    let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
 }
