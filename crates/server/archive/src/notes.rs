@@ -69,6 +69,13 @@ impl<'a> Notebook<'a> {
         self.check_unchanged().await.map(|()| notes)
     }
 
+    /// A note that names these stores as the cluster's.
+    pub async fn list_of(books: &[Self]) -> Result<Note> {
+        try_join_all(books.iter().map(Self::store_id)).await?;
+        let held = try_join_all(books.iter().map(Self::read_notes)).await?;
+        Ok(Note::Stores(Notes::from_iter(held).visited))
+    }
+
     /// Lists these stores as the cluster's, and gives each the notes of the others.
     pub async fn enrol(books: &[Self]) -> Result<()> {
         let read_all = async || try_join_all(books.iter().map(Self::read_notes)).await;
@@ -76,8 +83,7 @@ impl<'a> Notebook<'a> {
         let listed = Notes::from_iter(held.clone()).listed_stores();
         let is_listed = |store: &Notes| store.visited.keys().all(|id| listed.contains_key(id));
         if !held.iter().all(is_listed) {
-            try_join_all(books.iter().map(Self::store_id)).await?;
-            let list = Note::Stores(Notes::from_iter(read_all().await?).visited);
+            let list = Self::list_of(books).await?;
             // A command that writes to a listed store after the next read then learns that it must visit the new ones too.
             for (book, held) in books.iter().zip(&held) {
                 if is_listed(held) {

@@ -129,3 +129,14 @@ async fn an_offline_audit_finds_a_sealed_file_that_is_damaged_in_one_store() {
     fs::write(String::from_utf8(found).unwrap().lines().next().unwrap(), [0; 500]).unwrap();
     assert_says(audit_offline(&cluster.local).unwrap_err(), "is damaged: epochs/000000/ids/");
 }
+
+#[tokio::test]
+async fn the_stores_that_a_restore_has_left_behind_found_no_second_cluster() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.local.kill_all();
+    let store = old.local.dir().join("new-store");
+    let flags = ["--archive", store.to_str().unwrap(), "--archive-is-replicated"];
+    let _new = Plan::make(old.local.dir(), "--retire").found(spec(1), &flags).unwrap();
+    assert_says(try_plan(old.local.dir(), "--old-cluster-is-stopped").unwrap_err(), "new-store");
+}
