@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
 use tollgate_archive::{Error, MovingStore, StoreAddress, names};
 use tollgate_node::ArchiveLocation;
 use toml::Table;
@@ -29,13 +30,8 @@ pub struct Args {
     stores: StoreArgs,
 }
 
-/// The stores that the archive had, as far as they can be reached from here.
-#[derive(Default)]
-struct OldStores {
-    left: Vec<(String, MovingStore)>,
-    /// An original stays. No node has dropped anything that it lacks.
-    keeps_an_original: bool,
-}
+/// The stores that the archive leaves, with their names, as far as they can be reached from here.
+type LeftStores = Vec<(String, MovingStore)>;
 
 pub async fn run(args: Args) -> Result<()> {
     let locations = args.stores.locations()?;
@@ -57,7 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
     let old = args.find_old(&new, shared.is_some()).await?;
 
     args.check_copied(&old, &new).await.context("nothing has changed")?;
-    for (name, store) in &old.left {
+    for (name, store) in &old {
         let told = store.leave_for(addresses.clone()).await;
         if args.unless_given_up(told.with_context(|| format!("cannot write to {name}")))?.is_some() {
             println!("{name} now says that the archive has moved.");
@@ -80,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Args {
     /// The admin's folder may have missed an earlier move, so what the nodes have noted in the stores counts too.
-    async fn find_old(&self, new: &[MovingStore], has_admin_dir: bool) -> Result<OldStores> {
+    async fn find_old(&self, new: &[MovingStore], has_admin_dir: bool) -> Result<LeftStores> {
         let mut lists = Vec::new();
         if has_admin_dir {
             let locations = self.stores.of_admin_dir().locations()?;
@@ -94,9 +90,17 @@ impl Args {
             count <= new.len() || self.give_up_old_stores,
             "the archive has {count} stores. Name them all, also those that stay. To go on with fewer, add --give-up-old-stores"
         );
-        let mut old = OldStores::default();
+        // While an original stays, a node that has missed the move writes everything to that one too.
+        let keeps_an_original = try_join_all(new.iter().map(MovingStore::is_original)).await?.contains(&true);
+        let mut old = LeftStores::new();
         'addresses: for address in BTreeSet::from_iter(lists.concat()) {
             let Some(store) = self.unless_given_up(open(&address).await)?.flatten() else {
+                ensure!(
+                    keeps_an_original || self.give_up_old_stores,
+                    "the old stores must be told of the move, but there is no archive at {}. Run this command where that \
+                     store is mounted. {OR_GIVE_UP}",
+                    address.name
+                );
                 println!(
                     "No archive was found at {}. If another machine has one there, repeat this command on it.",
                     address.name
@@ -105,7 +109,6 @@ impl Args {
             };
             for named in new {
                 if named.is_same_place(&store).await? {
-                    old.keeps_an_original |= named.is_original().await?;
                     continue 'addresses;
                 }
             }
@@ -114,19 +117,19 @@ impl Args {
                 "the old store {} has another ledger or other epochs than the new ones. Nothing has changed. Check --admin-dir",
                 address.name
             );
-            old.left.push((address.name, store));
+            old.push((address.name, store));
         }
         Ok(old)
     }
 
-    async fn check_copied(&self, old: &OldStores, new: &[MovingStore]) -> Result<()> {
-        if self.give_up_old_stores || old.keeps_an_original {
+    async fn check_copied(&self, old: &LeftStores, new: &[MovingStore]) -> Result<()> {
+        if self.give_up_old_stores {
             return Ok(());
         }
-        for (name, store) in &old.left {
+        for (name, store) in old {
             if let Some(file) = store.file_lacking_in(new).await? {
                 bail!(
-                    "no new store has {file}. Stop all nodes, copy what has changed in {name}, and repeat this command. {OR_GIVE_UP}"
+                    "no new store has {file} whole. Stop all nodes, copy what has changed in {name}, and repeat this command. {OR_GIVE_UP}"
                 );
             }
         }

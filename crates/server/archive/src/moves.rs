@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tollgate_archive_rules::{Epoch, names};
 use tollgate_payment::LedgerId;
 
 use crate::archive::{encode_json, read_epochs, read_json};
+use crate::mirrors::checked_file;
 use crate::{Archive, ArchiveManifest, Error, Result, Store};
 
 /// How to reach a store. It holds no credentials.
@@ -94,23 +96,33 @@ impl MovingStore {
         }
     }
 
-    /// A file of the ledger that this store has, and none of the `others`.
+    /// A file of the ledger that this store has, and none of the `others`. A copy of another size counts only if it is sound.
     pub async fn file_lacking_in(&self, others: &[Self]) -> Result<Option<String>> {
         for &Epoch { number, .. } in &self.epochs {
             let shards = self.store.numbered_folders(&names::streams(number), 16).await?;
             let streams = shards.into_iter().map(|shard| names::stream(number, shard));
             // Only one folder's names are held at a time.
             for folder in streams.chain([names::ids(number), names::rotations(number)]) {
-                let mut lacking = BTreeSet::from_iter(self.store.list(&folder).await?);
+                let mut lacking = BTreeSet::new();
+                self.store.visit(&folder, |name, size| _ = lacking.insert((name, size))).await?;
                 for other in others {
-                    other.store.visit(&folder, |name, _| _ = lacking.remove(&name)).await?;
+                    other.store.visit(&folder, |name, size| _ = lacking.remove(&(name, size))).await?;
                 }
-                if let Some(name) = lacking.into_iter().find(|name| names::is_permanent(name)) {
-                    return Ok(Some(name));
+                for (name, _) in lacking.into_iter().filter(|(name, _)| names::is_permanent(name)) {
+                    if !try_join_all(others.iter().map(|it| it.has_sound(&name))).await?.contains(&true) {
+                        return Ok(Some(name));
+                    }
                 }
             }
         }
         Ok(None)
+    }
+
+    async fn has_sound(&self, name: &str) -> Result<bool> {
+        match checked_file(&self.store, self.ledger(), name).await {
+            Err(Error::Damaged { .. }) => Ok(false),
+            file => Ok(file?.is_some()),
+        }
     }
 
     /// From now on, every use of the store fails as [`Error::MovedAway`].

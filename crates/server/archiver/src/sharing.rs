@@ -16,7 +16,8 @@
 //!
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
-//! That is enough to read. The [leave to write](crate::write_lease) takes most of the panel, or else of the directory's voters.
+//! That is enough to read. The [leave to write](crate::write_lease) takes most of the panel, or else one of it and most of the
+//! directory's voters.
 //!
 //! A node whose record of its stores is damaged believes a store only once another node does. A store that takes no probe can
 //! still be [confirmed for reading](confirm_for_reading).
@@ -177,7 +178,8 @@ async fn check(
     (result, answers.has_other_archive())
 }
 
-/// The directory stands in for a silent panel, since it moves off dead nodes, and no cluster works without it.
+/// The directory stands in for a silent panel, since it moves off dead nodes, and no cluster works without it. One node of
+/// the panel must still see the probe, which shows that the archive has not moved: that takes them all.
 async fn renew_lease(
     archiver: &Archiver,
     number: usize,
@@ -187,7 +189,7 @@ async fn renew_lease(
 ) -> Result<(), Error> {
     if !panel.is_confirmed() {
         asked = Instant::now();
-        if !ask_directory(archiver, number, probe).await {
+        if panel.seeing == 0 || !ask_directory(archiver, number, probe).await {
             archiver.archive.lease.end(number);
             return Err(panel.complaint());
         }

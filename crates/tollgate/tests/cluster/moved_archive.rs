@@ -240,3 +240,27 @@ fn init_refuses_a_prefix_that_would_be_escaped() {
         .args(crate::setting_up::WITNESSES.split(' '));
     assert!(refusal_of(init).contains("team%7Ea"));
 }
+
+#[tokio::test]
+async fn a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_mounted() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    cluster.coins(1).await;
+    cluster.wait_until_archived().await;
+    cluster.local.cut_power();
+    let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    let whole = tables(&stores[0].join(names::streams(0))).remove(0);
+    let name = whole.strip_prefix(&stores[0]).unwrap();
+    // The store that stays may itself have just replaced a lost one.
+    for store in copies.iter().chain([&stores[1]]) {
+        fs::write(store.join(name), &fs::read(&whole).unwrap()[..100]).unwrap();
+    }
+    for command in [MOVE, "move-archive --archive archive.copy --archive archive-mirror"] {
+        assert!(refusal_of(tollgate(&cluster, command)).contains("no new store has"), "{command}");
+    }
+    fs::copy(&whole, copies[0].join(name)).unwrap();
+
+    stores.iter().for_each(|store| fs::rename(store, store.with_extension("away")).unwrap());
+    assert!(refusal_of(tollgate(&cluster, MOVE)).contains("must be told of the move"));
+    stores.iter().for_each(|store| fs::rename(store.with_extension("away"), store).unwrap());
+    assert!(tollgate(&cluster, MOVE).output().unwrap().status.success());
+}

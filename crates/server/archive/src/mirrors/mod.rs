@@ -27,6 +27,7 @@ use tollgate_archive_rules::{Accepted, Record, StreamCursor, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
 
+pub(crate) use self::repair::checked_file;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;

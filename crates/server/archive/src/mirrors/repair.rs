@@ -9,10 +9,11 @@ use std::hash::{BuildHasher, RandomState};
 use bytes::Bytes;
 use futures::future::{FutureExt, join_all};
 use tollgate_archive_rules::{AcceptedId, Epoch, Segment, StreamCursor, names};
+use tollgate_payment::LedgerId;
 
 use super::Mirrors;
 use crate::archive::{compute, decode_json};
-use crate::{Archive, Depth, DueFile, Error, Extent, Result, Walk, frame, table};
+use crate::{Archive, Depth, DueFile, Error, Extent, Result, Store, Walk, frame, table};
 
 /// A listing may have millions of names, in any order. So it is first summed up in this many buckets, and only the
 /// names in buckets that differ are then held in memory.
@@ -240,8 +241,13 @@ impl Mirrors {
 impl Archive {
     /// A permanent file, with every checksum and hash checked.
     pub(crate) async fn checked_file(&self, name: &str) -> Result<Option<(Bytes, Content)>> {
-        let Some(file) = self.store.get(name).await? else { return Ok(None) };
-        let (name, ledger) = (name.to_owned(), self.ledger());
+        checked_file(&self.store, self.ledger(), name).await
+    }
+}
+
+pub(crate) async fn checked_file(store: &Store, ledger: LedgerId, name: &str) -> Result<Option<(Bytes, Content)>> {
+        let Some(file) = store.get(name).await? else { return Ok(None) };
+        let name = name.to_owned();
         compute(move || {
             let content = if names::parse_rotation(&name).is_some() {
                 Content::Rotation(decode_json(&name, Some(ledger), &file)?)
@@ -259,5 +265,4 @@ impl Archive {
             Ok(Some((file, content)))
         })
         .await
-    }
 }
