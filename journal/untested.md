@@ -38,7 +38,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | A database of the index that falls silent stalls the others once, for 10 s. | [manual](../docs/balances.md) |
 | No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
-| A node on an empty disk refuses to start if one store is damaged. | [manual](../docs/deployment.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |

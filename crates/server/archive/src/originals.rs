@@ -40,6 +40,24 @@ impl Archive {
         Ok(true)
     }
 
+    /// Gives this archive's files of its epochs to a store in which they are damaged, and returns their names. Such a store cannot
+    /// be opened, so no comparison would repair it.
+    pub async fn mend_epochs_of(&self, store: &Store) -> Result<Vec<String>> {
+        let (ledger, mut mended) = (self.ledger(), Vec::new());
+        read_manifest(store, Some(ledger)).await?;
+        for epoch in &self.lineage {
+            let name = names::epoch(epoch.number);
+            if let Err(Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. }) =
+                read_json::<Epoch>(store, &name, Some(ledger)).await
+            {
+                let (file, _) = self.checked_file(&name).await?.ok_or_else(|| Error::missing(&name))?;
+                store.replace(&name, file).await?;
+                mended.push(name);
+            }
+        }
+        Ok(mended)
+    }
+
     /// What tells this store from a copy of it, however complete, unless that is a clone of the whole file system.
     pub async fn identity(&self) -> Result<String> {
         identity(&self.store).await

@@ -47,8 +47,8 @@ pub struct NodeArchive {
 
 impl NodeArchive {
     /// Refuses an archive that is plainly wrong, unless this node has used it before: then it is an outage, and the
-    /// node must still come back. A missing store is an outage too, since a node may lose its disk while that store is
-    /// not mounted. Only a node that `is_founding` its cluster must find one, since the likely cause is then a wrong path.
+    /// node must still come back. A missing or damaged store is an outage too, since a node may lose its disk
+    /// meanwhile. Only a node that `is_founding` its cluster must find one, since the likely cause is then a wrong path.
     pub async fn new(
         locations: Vec<ArchiveLocation>,
         data_dir: &Path,
@@ -67,11 +67,11 @@ impl NodeArchive {
             async move { (location, timeout(FIRST_LOOK, look).await) }
         });
         let looks = join_all(looks).await;
-        let may_be_unmounted = !is_founding || looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
+        let may_be_outage = !is_founding || looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
         for (location, look) in looks {
             if let Ok(Ok(Err(error))) = look
                 && !error.is_transient()
-                && !(may_be_unmounted && matches!(error, Error::Missing { .. }))
+                && !(may_be_outage && matches!(error, Error::Missing { .. } | Error::Damaged { .. }))
             {
                 bail!(
                     "cannot use the archive at {location}: {error}. Every node needs the one archive that \
@@ -124,15 +124,17 @@ impl NodeArchive {
         Ok(self.stores.stores()[number].opened().ok_or(Error::Untrusted)?.note_addresses(&addresses).await?)
     }
 
-    /// Repairs a store's manifest from a store that is believed, if there is one.
-    pub(crate) async fn mend_manifest(&self, number: usize) -> Result<(), Error> {
+    /// Repairs the files that it takes to open a store, from a store that is believed, if there is one.
+    pub(crate) async fn mend_for_opening(&self, number: usize) -> Result<(), Error> {
         for donor in self.stores.stores() {
             if let Some(archive) = donor.opened()
                 && donor.is_believed().await
                 && archive.check_present().await.is_ok()
             {
-                let has_mended = archive.mend_manifest_of(&self.store(number).await?).await?;
+                let store = self.store(number).await?;
+                let has_mended = archive.mend_manifest_of(&store).await?;
                 self.health.note_restored(has_mended.then(|| names::MANIFEST.into()));
+                self.health.note_restored(archive.mend_epochs_of(&store).await?);
                 break;
             }
         }

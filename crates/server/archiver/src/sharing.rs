@@ -71,10 +71,10 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
         was_alone = is_alone;
         if let Err(error) = result {
             health.note_store_failure(number, locations.get(number), &error);
-            if matches!(&error, Error::Damaged { name, .. } | Error::OtherLedger { name, .. } if name == names::MANIFEST)
+            if matches!(&error, Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. })
             {
                 // If this fails, the alarm stands.
-                _ = timeout(PROBE_WITHIN, archiver.archive.mend_manifest(number)).await;
+                _ = timeout(PROBE_WITHIN, archiver.archive.mend_for_opening(number)).await;
             }
             sleep(pause).await;
             pause = (pause * 3 / 2).min(LONGEST_RETRY);

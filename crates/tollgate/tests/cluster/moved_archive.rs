@@ -264,3 +264,21 @@ async fn a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_m
     stores.iter().for_each(|store| fs::rename(store.with_extension("away"), store).unwrap());
     assert!(tollgate(&cluster, MOVE).output().unwrap().status.success());
 }
+
+#[tokio::test]
+async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_with_an_empty_disk() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    cluster.coins(6).await;
+    cluster.local.kill_all();
+    let file = cluster.local.archive_dir().join(names::epoch(0));
+    let sound = fs::read_to_string(&file).unwrap();
+    fs::write(&file, sound.replace("roots", "rOots")).unwrap();
+    // To the archive, that is all there is to an empty disk.
+    for node in cluster.local.nodes() {
+        fs::remove_file(node.data_dir().join("archive-checked")).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    cluster.coins(6).await;
+    cluster.wait_until_archived().await;
+    assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+}
