@@ -11,8 +11,10 @@ use tollgate_durable::Readers;
 
 use super::ArchiveLocation;
 
-/// It has a line for each store: its location, a tab, and its identity.
+/// It has a line for each store: its location, a tab, and its identity. The last line is a checksum of those, unless the
+/// release 9b92fcfe wrote the file.
 const FILE: &str = "archive-checked";
+const CHECKSUM: &str = "crc32=";
 
 #[derive(Default)]
 pub(super) struct KnownStores {
@@ -101,7 +103,7 @@ impl KnownStores {
             .iter()
             .zip(&*identities)
             .map(|(at, identity)| format!("{}\t{identity}\n", at.stored_name()));
-        let text = String::from_iter(lines);
+        let text = with_checksum(&String::from_iter(lines));
         if text != *saved {
             match tollgate_durable::write(&self.path, Readers::Anyone, &text) {
                 Ok(()) => *saved = text,
@@ -113,6 +115,33 @@ impl KnownStores {
 
 fn read(path: &Path) -> io::Result<String> {
     let text = std::fs::read_to_string(path)?;
-    let is_whole = text.ends_with('\n') && text.lines().all(|line| line.matches('\t').count() == 1);
-    if is_whole { Ok(text) } else { Err(ErrorKind::InvalidData.into()) }
+    let stores = String::from_iter(text.split_inclusive('\n').filter(|line| line.matches('\t').count() == 1));
+    let is_of_release = text == stores && text.ends_with('\n') && !text.contains(CHECKSUM);
+    if is_of_release || text == with_checksum(&stores) { Ok(text) } else { Err(ErrorKind::InvalidData.into()) }
+}
+
+fn with_checksum(stores: &str) -> String {
+    format!("{stores}{CHECKSUM}{:08x}\n", crc32fast::hash(stores.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_is_noticed_and_a_file_without_a_checksum_opens() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, load) = (folder.path().join(FILE), || KnownStores::load(folder.path()));
+        std::fs::write(&path, "Directory(\"a\")\t12-34\nDirectory(\"b\")\t56-78\n").unwrap();
+        load().save(&["a", "b"].map(ArchiveLocation::directory));
+        assert_eq!(load().identity(1).as_deref(), Some("56-78"));
+
+        let sound = std::fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, damaged).unwrap();
+            assert!(load().why_forgotten(0).is_some(), "bit {bit}");
+        }
+    }
 }
