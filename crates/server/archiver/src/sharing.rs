@@ -44,6 +44,7 @@ use crate::peers::{ArchiveCall, Peers};
 const PANEL: usize = 5;
 /// How many other nodes are asked at a time, if the panel is silent.
 const OTHERS_AT_ONCE: usize = 8;
+/// A peer has as much longer as this node took to leave the probe, since it reads the same store.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// Without a limit, a mount that hangs would never count as lost.
 const PROBE_WITHIN: Duration = Duration::from_secs(30);
@@ -113,7 +114,11 @@ async fn check(
         stores.leave_probe(store, archiver.settings.node).await
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
+    let began = Instant::now();
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    if probed.is_ok() {
+        archiver.archive.lease.set_slowness(number, began.elapsed().min(PROBE_WITHIN));
+    }
     let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let forgotten = archiver.archive.known.why_forgotten(number);
@@ -409,7 +414,7 @@ async fn ask(
     let Peers { identity, from, encode } = &archiver.peers;
     let request = encode(ArchiveCall::CheckProbe(number as u32, probe));
     let call = tollgate_mesh::call(identity, *from, &peer.profile.peer_address, &request);
-    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
+    borsh::from_slice(&timeout(ANSWER_WITHIN + archiver.archive.lease.slowness(number), call).await.ok()?.ok()?).ok()
 }
 
 /// What a node whose store works makes of another's probe.

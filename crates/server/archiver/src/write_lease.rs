@@ -15,11 +15,21 @@ const TERM: Duration = Duration::from_secs(25);
 pub(crate) struct WriteLease {
     /// For each store, when the others were asked, unless they have since failed to confirm it.
     asked: Mutex<Vec<Option<Instant>>>,
+    /// For each store, how long this node last took to leave a probe there.
+    slowness: Mutex<Vec<Duration>>,
 }
 
 impl WriteLease {
     pub fn new(stores: usize) -> Self {
-        Self { asked: Mutex::new(vec![None; stores]) }
+        Self { asked: Mutex::new(vec![None; stores]), slowness: Mutex::new(vec![Duration::ZERO; stores]) }
+    }
+
+    pub fn slowness(&self, store: usize) -> Duration {
+        self.slowness.lock()[store]
+    }
+
+    pub fn set_slowness(&self, store: usize, slowness: Duration) {
+        self.slowness.lock()[store] = slowness;
     }
 
     pub fn renew(&self, store: usize, asked: Instant) {
@@ -38,7 +48,9 @@ impl WriteLease {
     }
 
     fn check(&self) -> Result<(), Error> {
-        let holds = self.asked.lock().iter().all(|asked| asked.is_some_and(|it| it.elapsed() < TERM));
+        // From one question to the next answer, a probe is sought, another is left, and that one is sought.
+        let term = |store| TERM + 3 * self.slowness(store);
+        let holds = self.asked.lock().iter().zip(0..).all(|(asked, store)| asked.is_some_and(|it| it.elapsed() < term(store)));
         if holds { Ok(()) } else { Err(Error::Untrusted) }
     }
 }
