@@ -13,7 +13,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A bit that flips in memory after a payment's check is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
 | In a salvage without witnesses, a disk that has not applied a split casts no vote for the new shard, so an ack can be `maybe_lost` though most disks are there. | `restore/src/election.rs` |
-| An old node that wakes can still break an epoch that 1.0.0 ended. | [the changelog](../CHANGELOG.md) |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security

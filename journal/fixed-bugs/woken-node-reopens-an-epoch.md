@@ -14,4 +14,6 @@ That file, which is replaced in place, was the only proof that an old stream rea
 
 ## The fix
 
-The plan and the new `epoch.json` say where each old stream ends. A check by the writer could not help, since it may be paused between check and write, or be an old build. An epoch that 1.0.0 has already ended still relies on the marks.
+The plan and the new `epoch.json` say where each old stream ends. A check by the writer could not help, since it may be paused between check and write, or be an old build. 
+
+An `epoch.json` of 1.0.0 cannot gain that list, since it never changes. There the nodes keep a copy of each closing mark, and put it back at their next check of the side files. `a_stream_that_the_first_release_closed_stays_closed_if_an_old_node_wakes` shows that. A mark that was replaced in every store before this build first ran is not repaired.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tollgate_archive_rules::names;
+use tollgate_archive_rules::{EpochCut, Predecessor, names};
 
 use super::{Comparison, Mirrors};
 use crate::{Archive, Error, IdleMark, Result, frame, restores, upgrade};
@@ -25,7 +25,41 @@ impl Mirrors {
                 Err(error) => comparison.fault = Some(error),
             }
         }
+        for epoch in self.any().ok_or(Error::Untrusted)?.lineage() {
+            if let Some(Predecessor { epoch: ended, cut: EpochCut::Time(cut), .. }) = epoch.predecessor
+                && epoch.opening.as_ref().is_some_and(|it| it.old_ends.is_empty())
+            {
+                let streams = &names::streams(ended);
+                let shards = self.on_all(|archive| archive.store.numbered_folders(streams, 16)).await?;
+                for shard in BTreeSet::from_iter(shards.concat()) {
+                    comparison.restored.extend(self.keep_closed(ended, shard, cut).await?);
+                    comparison.requests += 2;
+                }
+            }
+        }
         Ok(comparison)
+    }
+
+    /// In an epoch that 1.0.0 ended, only a stream's idle mark shows that it reaches the cut, and an old node that wakes may
+    /// replace that. So this keeps a copy, and puts it back. Returns the mark's name if it did.
+    async fn keep_closed(&self, epoch: u32, shard: u32, cut: u64) -> Result<Option<String>> {
+        let (mark, mut closing, mut stale) = (names::idle_mark(epoch, shard), None, Vec::new());
+        for name in [names::closing_mark(epoch, shard), mark.clone()] {
+            let copies = self.copies(|archive| archive.side_file(&name)).await?;
+            for (store, copy) in self.stores.iter().zip(copies) {
+                match copy {
+                    Ok(Some((file, watermark))) if watermark >= Some(cut) => {
+                        closing = closing.or((!store.is_write_only()).then_some(file))
+                    }
+                    _ => stale.push((store, name.clone())),
+                }
+            }
+        }
+        let Some(file) = closing else { return Ok(None) };
+        for (store, name) in &stale {
+            store.call(|it| it.store.replace(name, file.clone())).await?;
+        }
+        Ok(stale.iter().any(|(_, name)| *name == mark).then_some(mark))
     }
 
     async fn mend_side_file(&self, name: &str) -> Result<bool> {

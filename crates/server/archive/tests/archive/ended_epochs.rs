@@ -9,14 +9,14 @@ use crate::mirrors::{Sites, append, flip_a_bit, node_in_epoch, writer};
 use crate::support::*;
 
 /// A node of epoch 1, and the names of the three segments of epoch 0.
-async fn after_an_upgrade(sites: &Sites) -> (Mirrors, Vec<String>) {
+async fn after_an_upgrade(sites: &Sites, opening: Option<Opening>) -> (Mirrors, Vec<String>) {
     let (old, mut end, mut segments) = (sites.node(1).await, origin(), Vec::new());
     for _ in 0..3 {
         segments.push(names::segment(&end));
         end = append(&old, writer(1), end, 0).await.unwrap();
     }
     let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(100), ids_from: EXPIRY });
-    let epoch = Epoch { number: 1, predecessor, ..Epoch::first([IdRange::ALL]) };
+    let epoch = Epoch { number: 1, predecessor, opening, ..Epoch::first([IdRange::ALL]) };
     for site in &sites.0 {
         let archive = site.open().await;
         archive.close_stream(end, 100).await.unwrap();
@@ -33,7 +33,7 @@ async fn after_an_upgrade(sites: &Sites) -> (Mirrors, Vec<String>) {
 #[tokio::test]
 async fn a_store_that_passes_its_comparison_has_every_file_but_those_that_are_anothers_own() {
     let sites = Sites([TestArchive::s3().await, TestArchive::directory().await]);
-    let (node, _) = after_an_upgrade(&sites).await;
+    let (node, _) = after_an_upgrade(&sites, None).await;
     let checked = [names::idle_mark(0, 0), names::founder(1, "a"), "upgrade/genesis".into()];
     for name in checked.iter().map(String::as_str).chain(["restores/000001/plan.json"]) {
         fs::remove_file(&sites.paths(name)[1]).unwrap();
@@ -66,7 +66,7 @@ async fn a_store_that_passes_its_comparison_has_every_file_but_those_that_are_an
 #[tokio::test]
 async fn the_scrub_reports_any_segment_of_an_ended_epoch_that_every_store_has_lost_until_it_is_back() {
     let sites = Sites::new().await;
-    let (node, segments) = after_an_upgrade(&sites).await;
+    let (node, segments) = after_an_upgrade(&sites, None).await;
     let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
     let mut scrub = node.resume_scrub(folder, 0).await.unwrap();
     let mut fault = async || {
@@ -82,5 +82,21 @@ async fn the_scrub_reports_any_segment_of_an_ended_epoch_that_every_store_has_lo
         paths.iter().for_each(|path| fs::remove_file(path).unwrap());
         assert!(fault().await.is_some_and(|fault| fault.contains(&name)), "{name}");
         fs::write(&paths[0], file).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_the_first_release_closed_stays_closed_if_an_old_node_wakes() {
+    let sites = Sites::new().await;
+    let opening = Opening { time: 100, shards: vec![OpeningShard::default()], ..Opening::default() };
+    let (node, _) = after_an_upgrade(&sites, Some(opening)).await;
+    assert!(node.mend_side_files().await.unwrap().restored.is_empty());
+    let closing = node.idle_mark_in(0, 0).await.unwrap().unwrap();
+    for site in &sites.0 {
+        assert_eq!(site.open().await.append(closing.at, Vec::new(), 99).await.unwrap(), Appended::Idle);
+    }
+    assert_eq!(node.mend_side_files().await.unwrap().restored, [names::idle_mark(0, 0)]);
+    for site in &sites.0 {
+        assert_eq!(site.open().await.idle_mark(0).await.unwrap(), Some(closing));
     }
 }
