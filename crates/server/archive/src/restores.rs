@@ -1,12 +1,14 @@
 //! What a restore reads and writes, besides an epoch and its streams.
 
 use bytes::Bytes;
-use tollgate_archive_rules::{ExpirySpan, StreamCursor, names};
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_archive_rules::{Coverage, ExpirySpan, StreamCursor, names};
 use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, IdleMark, Result, Store, frame};
 
 pub(crate) const DRILL: &str = "drill";
+const SEALED_AT_ONCE: usize = 4;
 
 /// The restores that mean to begin one epoch. A store may let two racing creates succeed, so each has a file of its own.
 pub struct RestoreClaims<'a> {
@@ -71,6 +73,19 @@ impl Archive {
             ranges.extend(self.list_sealed(self.epoch().number, span).await?.iter());
         }
         Ok(ranges)
+    }
+
+    /// Those files, each with whether it is sound. It reads them whole.
+    pub async fn check_sealed_at(&self, expiry: u32) -> Result<Vec<(Coverage, bool)>> {
+        let (epoch, mut files) = (self.epoch().number, Vec::new());
+        for span in ExpirySpan::containing(expiry, self.manifest.period_seconds) {
+            files.extend(self.list_sealed(epoch, span).await?.iter().map(|&range| Coverage { epoch, range, span }));
+        }
+        let check = async |file| match self.read_sealed(&file).await {
+            Err(Error::Damaged { .. }) => Ok((file, false)),
+            ids => Ok((file, ids?.is_some())),
+        };
+        stream::iter(files).map(check).buffer_unordered(SEALED_AT_ONCE).try_collect().await
     }
 
     /// Lets a reader of this store alone see that a stream is complete up to `cut`.

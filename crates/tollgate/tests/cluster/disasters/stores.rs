@@ -7,7 +7,7 @@ use tollgate_client::feed::FeedCursor;
 use tollgate_directory::Settings;
 
 use super::*;
-use crate::archive::copy;
+use crate::archive::{copy, tables};
 use crate::feed::{assert_exactly, read_to_now};
 
 const STREAM: &str = "epochs/000000/streams/00000000";
@@ -139,4 +139,19 @@ async fn the_stores_that_a_restore_has_left_behind_found_no_second_cluster() {
     let flags = ["--archive", store.to_str().unwrap(), "--archive-is-replicated"];
     let _new = Plan::make(old.local.dir(), "--retire").found(spec(1), &flags).unwrap();
     assert_says(try_plan(old.local.dir(), "--old-cluster-is-stopped").unwrap_err(), "new-store");
+}
+
+#[tokio::test]
+async fn a_restore_takes_the_ids_from_the_streams_if_the_sealed_files_are_zeroed() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let mint = old.short_lived_mint(0, std::time::Duration::from_secs(2)).await;
+    old.move_horizons_past(mint.id().expiry()).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.local.kill_all();
+    for file in old.local.archive_dirs().iter().flat_map(|it| tables(&it.join(names::ids(0)))) {
+        fs::write(file, [0; 500]).unwrap();
+    }
+    let local = Plan::make(old.local.dir(), "--retire").found(spec(1), &[]).unwrap();
+    let new = start(local, &old.issuer, &old.alice).await;
+    assert_eq!(new.via(0).status(mint.id()).await.unwrap(), tollgate_client::PaymentState::Accepted);
 }
