@@ -10,7 +10,7 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A leader that is reverted with its memory can repeat a read's token. | [entry](decisions/witnesses.md) |
 | With one replica, a muster after `witness abandon` asks nobody. | [entry](decisions/breaking-witnesses.md) |
 | A clone of a store that keeps inodes and times passes for the original. | [entry](fixed-bugs/complete-copies.md) |
-| A bit that flips in memory after a payment's check is archived so. | [entry](fixed-bugs/damaged-commit.md) |
+| A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
 | In a salvage without witnesses, a disk that has not applied a split casts no vote for the new shard, so an ack can be `maybe_lost` though most disks are there. | `restore/src/election.rs` |
 | `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |

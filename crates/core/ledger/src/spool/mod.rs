@@ -9,6 +9,7 @@
 //! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica.
 //! 3. The spool is trimmed only to the end of a segment that the archive holds.
 //! 4. While the front stays where it is, at most one [cut](SpoolCut) is made, so every upload from there is the same.
+//! 5. A page in memory passes its checksum before it goes to the archive or to disk. Otherwise the node stops, and replays its log.
 
 mod page;
 mod slice;
@@ -114,8 +115,8 @@ pub struct Spool {
     open: OpenPage,
 
     // The fields below are not replicated, and differ between replicas.
-    /// The contents of the last few full pages, and their size. The others are on disk.
-    unwritten: VecDeque<Bytes>,
+    /// The contents and checksums of the last few full pages, and their size. The others are on disk.
+    unwritten: VecDeque<(Bytes, u32)>,
     unwritten_bytes: u64,
     /// A checkpoint needs the pages below this number.
     captured_pages: u64,
@@ -212,8 +213,8 @@ impl Spool {
                 let watermark = if planted(Bug::WatermarkAhead) { watermark } else { page.watermark_before };
                 return Some(SpoolSlice { from, pages, end: page.start, watermark });
             }
-            let bytes = index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone());
-            pages.push(SlicePage { number: self.first_page + index as u64, start: page.start, bytes });
+            let (bytes, checksum) = index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone()).unzip();
+            pages.push(SlicePage { number: self.first_page + index as u64, start: page.start, bytes, checksum });
             size_bytes += page.size_bytes;
         }
         let (page, end) = self.copy_open_page(from, max_bytes.saturating_sub(size_bytes));
@@ -225,6 +226,7 @@ impl Spool {
     /// The records from the front up to the cut, if there is one.
     fn read_cut(&self) -> Option<SpoolSlice> {
         let SpoolCut { end, watermark } = self.cut?;
+        self.open.verify();
         let pages = self.pages.iter().chain([&self.open.summary]);
         let size_bytes =
             pages.take_while(|page| page.start.position < end.position).map(|it| it.size_bytes).sum();
@@ -245,23 +247,28 @@ impl Spool {
             }
         }
         let bytes = Bytes::copy_from_slice(&wanted[..wanted.len() - rest.len()]);
-        (SlicePage { number: self.pages().end, start, bytes: Some(bytes) }, end)
+        (SlicePage { number: self.pages().end, start, bytes: Some(bytes), checksum: None }, end)
     }
 
     pub(crate) fn push_payment(&mut self, payment: &Payment<&[u8]>, timestamp: u64) {
         self.open.push_payment(payment.id(), timestamp, payment.submission());
         if self.open.summary.size_bytes >= self.limits.page_bytes {
+            self.close_page();
+        }
+    }
+
+    fn close_page(&mut self) {
             // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
             let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
             let page = std::mem::replace(&mut self.open.bytes, next);
             // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page
             // that coins may share (journal/decisions/applying-in-batches.md).
             let has_grown = page.capacity() > self.open.bytes.capacity();
-            self.unwritten.push_back(if has_grown { Bytes::copy_from_slice(&page) } else { page.into() });
+            let page = if has_grown { Bytes::copy_from_slice(&page) } else { page.into() };
+            self.unwritten.push_back((page, std::mem::take(&mut self.open.checksum).finalize()));
             self.unwritten_bytes += self.open.summary.size_bytes;
             self.add_page(self.open.summary);
             self.open.summary = PageSummary::empty_at(self.end());
-        }
     }
 
     pub(crate) fn push_split(&mut self, split: Split) {
@@ -327,7 +334,8 @@ impl Spool {
     pub(crate) fn take_page(&mut self) -> Option<(u64, Bytes)> {
         let number = self.first_page + self.written_pages() as u64;
         let is_over_limit = self.unwritten_bytes > self.limits.memory_bytes;
-        let bytes = self.unwritten.pop_front_if(|_| is_over_limit || number < self.captured_pages)?;
+        let (bytes, checksum) = self.unwritten.pop_front_if(|_| is_over_limit || number < self.captured_pages)?;
+        page::verify(&bytes, checksum);
         reached(if is_over_limit { "spool: a page spilled" } else { "spool: a page checkpointed" });
         self.unwritten_bytes -= bytes.len() as u64;
         Some((number, bytes))
@@ -345,6 +353,7 @@ impl Spool {
     /// then returns for writing.
     pub(crate) fn capture(&mut self) -> Vec<SpoolPiece> {
         (self.captured_pages, self.obsolete_bytes) = (self.pages().end, 0);
+        self.open.verify();
         let head = SpoolPiece::Head {
             front: self.front,
             cut: self.cut,
@@ -359,11 +368,38 @@ impl Spool {
         match piece {
             SpoolPiece::Head { front, cut, first_page, open } => {
                 (self.front, self.cut, self.first_page, self.open) = (front, cut, first_page, open);
+                self.open.checksum.reset();
+                self.open.checksum.update(&self.open.bytes);
                 if planted(Bug::UnsavedSpool) {
                     self.open = OpenPage::empty_at(self.end());
                 }
             }
             SpoolPiece::Pages(pages) => pages.into_iter().for_each(|page| self.add_page(page)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn a_bit_that_flips_in_memory_reaches_neither_the_archive_nor_the_disk() {
+        let upload: fn(Spool) = |spool| drop(spool.read_cut().unwrap().records());
+        let checkpoint: fn(Spool) = |mut spool| drop((spool.capture(), spool.take_page()));
+        for (is_full, exit) in [(false, upload), (true, upload), (false, checkpoint), (true, checkpoint)] {
+            for flip in [0, 1] {
+                let mut spool = Spool::new(IdRange::ALL, 0);
+                spool.open.push_payment(PaymentId([1; 32]), 5, &[7; 200]);
+                spool.open.bytes[230] ^= flip;
+                if is_full {
+                    spool.close_page();
+                }
+                spool.cut(SpoolCut { end: spool.end(), watermark: 5 });
+                assert_eq!(catch_unwind(AssertUnwindSafe(|| exit(spool))).is_err(), flip == 1);
+            }
         }
     }
 }

@@ -44,11 +44,17 @@ impl PageSummary {
 pub(crate) struct OpenPage {
     pub summary: PageSummary,
     pub bytes: Vec<u8>,
+    #[borsh(skip)]
+    pub checksum: crc32fast::Hasher,
 }
 
 impl OpenPage {
     pub fn empty_at(start: SpoolPlace) -> Self {
-        Self { summary: PageSummary::empty_at(start), bytes: Vec::new() }
+        Self { summary: PageSummary::empty_at(start), bytes: Vec::new(), checksum: Default::default() }
+    }
+
+    pub fn verify(&self) {
+        verify(&self.bytes, self.checksum.clone().finalize());
     }
 
     pub fn push_payment(&mut self, id: PaymentId, timestamp: u64, submission: &[u8]) {
@@ -81,10 +87,15 @@ impl OpenPage {
         self.bytes.extend_from_slice(&time.to_le_bytes());
         self.bytes.extend_from_slice(&id.0);
         self.bytes.extend_from_slice(submission);
+        self.checksum.update(&self.bytes[self.summary.size_bytes as usize..]);
         self.summary.end.position += 1;
         self.summary.size_bytes = self.bytes.len() as u64;
         self.summary.watermark_before = self.summary.watermark_before.min(watermark_before);
     }
+}
+
+pub(crate) fn verify(page: &[u8], checksum: u32) {
+    assert_eq!(crc32fast::hash(page), checksum, "a spool has changed in memory; test this machine's RAM");
 }
 
 /// Moves `bytes` and `place` past one record, and returns its time, its ID and its submission.

@@ -40,6 +40,8 @@ pub(super) struct SlicePage {
     pub start: SpoolPlace,
     /// The page's contents, or `None` while they are only on disk.
     pub bytes: Option<Bytes>,
+    /// That of a whole page which has been in memory all along.
+    pub checksum: Option<u32>,
 }
 
 impl SpoolSlice {
@@ -69,6 +71,9 @@ impl SpoolSlice {
         for (number, page) in self.pages.iter().enumerate() {
             let end = self.pages.get(number + 1).map_or(self.end, |next| next.start);
             let mut place = page.start;
+            if let Some(checksum) = page.checksum {
+                page::verify(page.bytes.as_ref()?, checksum);
+            }
             for (record, after) in page::records(page.bytes.as_ref()?, page.start) {
                 // The last page may have grown since its end was chosen.
                 if after.position > end.position {
