@@ -6,8 +6,33 @@
 //!
 //! That holds for disks as their nodes left them. A backup has forgotten entries, and only witnesses could show that.
 
+use std::collections::BTreeSet;
+
 use tollgate_archive::{LogEnd, Tail};
-use tollgate_topology::Membership;
+use tollgate_topology::{GroupId, Membership, NodeId, ReplicaId};
+
+/// Says in whose name a disk votes in each shard.
+pub(crate) struct Voter {
+    node: NodeId,
+    /// Every group of which the disk has any trace.
+    stored: BTreeSet<GroupId>,
+    has_abstained: bool,
+}
+
+impl Voter {
+    pub fn new(node: NodeId, stored: BTreeSet<GroupId>) -> Self {
+        Self { node, stored, has_abstained: false }
+    }
+
+    /// Ask about a source shard first. A split that the node never applied makes a replica with no entry, which votes as such.
+    pub fn replica(&mut self, group: GroupId, saved: Option<ReplicaId>, members: &Membership) -> Option<ReplicaId> {
+        if self.stored.contains(&group) {
+            self.has_abstained |= saved.is_none();
+            return saved;
+        }
+        members.on(self.node).map(|it| it.id).filter(|_| !self.has_abstained)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Election {
@@ -46,7 +71,7 @@ impl Election {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_topology::{IdRange, LogHash, NodeId, Position, ReplicaId};
+    use tollgate_topology::{IdRange, LogHash, Position};
 
     use super::*;
 
@@ -86,6 +111,20 @@ mod tests {
         assert!(winners([moving, log(2, 2, 8)]).is_empty());
         let twin = LogEnd { hash: LogHash::default().followed_by(&[&[1]]), ..log(2, 2, 9) };
         assert!(winners([log(1, 2, 9), twin]).is_empty());
+    }
+
+    #[test]
+    fn a_disk_that_has_logged_a_split_but_not_applied_it_votes_for_the_new_shard() {
+        let (source, LogEnd { replica, memberships, .. }) = (GroupId::shard(0, 0), log(2, 2, 8));
+        let new = source.new_shard_at(1 << 31);
+        let vote = |stored: &[GroupId], of_source| {
+            let mut voter = Voter::new(replica.node, stored.iter().copied().collect());
+            voter.replica(source, of_source, &memberships[0]);
+            voter.replica(new, None, &memberships[0])
+        };
+        assert_eq!(vote(&[source], Some(replica)), Some(replica));
+        assert_eq!(vote(&[source, new], Some(replica)), None, "it has lost its entries of the new shard");
+        assert_eq!(vote(&[source], None), None, "the split may be another history's");
     }
 
     #[test]

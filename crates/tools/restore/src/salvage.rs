@@ -13,6 +13,7 @@ use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::OldEpoch;
+use crate::election::Voter;
 use crate::progress::step;
 
 /// What a disk had of one shard.
@@ -152,8 +153,9 @@ fn read_shards(
     storage: &Storage,
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
-    let stored = disk.stored()?.into_iter();
-    let damaged = stored.filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
+    let stored = disk.stored()?;
+    let mut voter = Voter::new(node, stored.iter().map(|it| it.group).collect());
+    let damaged = stored.iter().filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
     let damaged = damaged.map(|it| it.group).collect();
     let new_shard = |range| Shard::new(range, genesis.tag_key, disk.clone(), LedgerTuning::default());
     // The first state of a restored shard is a checkpoint.
@@ -167,7 +169,7 @@ fn read_shards(
         let tails = read_spool(genesis, &shard, storage)?;
         let SalvagedShard { group, replica, range, last: (last, hash), memberships, .. } = shard;
         let end =
-            replica.map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
+            voter.replica(group, replica, &memberships[0]).map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
         shards.push(Salvaged { group, tails, end });
         progress.inc(1);
     }
