@@ -12,7 +12,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A clone of a store that keeps inodes and times passes for the original. | [entry](fixed-bugs/complete-copies.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
-| `audit` can fail on a sound but starved cluster. | [entry](decisions/checking-every-promise.md) |
 
 ## Security
 

@@ -1,5 +1,6 @@
 //! `tollgate audit`: of a quiet cluster, of one under load, or of the archive alone.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -72,6 +73,7 @@ async fn of_cluster(args: &Args) -> Result<()> {
                 (audit.minted, audit.redeemed) = (totals.minted + totals.covered, totals.redeemed);
                 (audit.unspent, audit.coins) = (totals.unspent(), totals.coins());
                 (audit.problems, audit.unsettled, books) = (Vec::new(), 0, Some(found));
+                (audit.unheard, audit.unheard_problems) = Default::default();
             }
             Err(error) => audit
                 .problems
@@ -98,6 +100,10 @@ async fn of_cluster(args: &Args) -> Result<()> {
             println!("The books balance, no claim is left, and {which} agree.");
         }
     }
+    ensure!(
+        problems.is_empty() || problems.len() > audit.unheard_problems,
+        "the audit failed to hear from every shard, so it cannot say whether the books balance. Repeat it with a longer --wait"
+    );
     ensure!(problems.is_empty(), "the audit failed");
     Ok(())
 }
@@ -133,21 +139,28 @@ struct Looks {
     fault: Option<Audit>,
     /// A load would explain the last look but not the one before, and it takes two to show one.
     needs_another: bool,
+    /// The shards that no look has heard. On crowded machines, each look may miss another.
+    never_heard: Option<BTreeSet<String>>,
 }
 
 impl Looks {
     fn may_be_load(&self) -> bool {
-        self.fault.is_none() && self.last.unsettled > 0 && self.last.unsettled == self.last.problems.len()
+        let Audit { unsettled, unheard_problems, problems, .. } = &self.last;
+        self.fault.is_none()
+            && self.never_heard.iter().all(BTreeSet::is_empty)
+            && *unsettled > 0
+            && unsettled + unheard_problems == problems.len()
     }
 
     /// Takes the next look, and returns whether it and the last one show a load and nothing else.
     fn shows_load(&mut self, next: Audit) -> bool {
         let (could_be_load, has_changed) = (self.may_be_load(), next.digest != self.last.digest);
         // Two equal looks are a true picture of a moment between them. With no claim, nothing was under way then.
-        let was_still = could_be_load && next == self.last && next.claims == 0;
+        let was_still = could_be_load && next == self.last && next.claims == 0 && next.unheard.is_empty();
         if next.replicas_differ || (was_still && next.minted != next.redeemed + next.unspent) {
             self.fault = Some(next.clone());
         }
+        self.never_heard = Some(self.never_heard.as_ref().unwrap_or(&next.unheard) & &next.unheard);
         self.last = next;
         self.needs_another = !could_be_load && self.may_be_load();
         could_be_load && has_changed && self.may_be_load()
@@ -320,6 +333,18 @@ mod tests {
         assert_eq!(after(&[]).failure().problems, ["no leader"]);
         assert_eq!([&[][..], &["b"], &["b", "b"]].map(|it| after(it).needs_another), [false, true, false]);
         assert_eq!(after(&["b", "b"]).failure().problems, ["it does not add up"]);
+    }
+
+    #[test]
+    fn under_load_it_is_enough_that_each_shard_is_heard_in_some_look() {
+        let without = |shard: &str, digest| {
+            let mut audit = Audit { unheard: [shard.into()].into(), unheard_problems: 1, ..unbalanced(digest, 0) };
+            audit.problems.insert(0, "no leader".into());
+            audit
+        };
+        let ends_in_load = |looks: &[Audit]| ends_in_load(Audit::default(), looks);
+        assert!(ends_in_load(&[without("1", "a"), without("2", "b"), without("2", "b"), without("1", "c")]));
+        assert!(!ends_in_load(&[without("1", "a"), without("1", "b"), without("1", "c")]));
     }
 
     #[test]

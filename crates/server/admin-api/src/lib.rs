@@ -80,6 +80,12 @@ pub struct Audit {
     /// How many of the problems would be normal while payments are under way. They come last.
     #[serde(default)]
     pub unsettled: usize,
+    /// The shards of which no leader or no majority has reported. That shows nothing wrong with their books.
+    #[serde(default)]
+    pub unheard: std::collections::BTreeSet<String>,
+    /// How many of the problems say no more than that.
+    #[serde(default)]
+    pub unheard_problems: usize,
     /// Two replicas have applied the same entries, and yet differ.
     #[serde(default)]
     pub replicas_differ: bool,

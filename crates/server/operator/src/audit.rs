@@ -59,6 +59,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let (mut ranges, mut unsettled, mut digest) = (Vec::new(), Vec::new(), 0u64);
     for (Route { group: shard, membership, .. }, reports) in &shards {
+        let earlier_problems = audit.problems.len();
         let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
         let term = leaders.map(|leader| leader.term).max();
         if term.is_none() {
@@ -73,6 +74,8 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
             let names = Vec::from_iter(silent.into_iter().map(&name)).join(", ");
             audit.problems.push(format!("shard {shard} has no majority: no totals came from {names}"));
         }
+        audit.unheard.extend((audit.problems.len() > earlier_problems).then(|| shard.to_string()));
+        audit.unheard_problems += audit.problems.len() - earlier_problems;
         let mut reports = Vec::from_iter(reports.into_iter().filter_map(|(node, it)| Some((node, it?))));
         reports.sort_by_key(|(_, it)| it.applied);
         audit.replicas += reports.len();
@@ -103,6 +106,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
     let Audit { minted, redeemed, unspent, claims, .. } = audit;
     if !cover_every_id_once(&ranges) {
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
+        audit.unheard_problems += usize::from(ranges.len() < shards.len());
     }
     if claims > 0 {
         unsettled.push(format!("{claims} claims are left"));
