@@ -9,9 +9,7 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A validator that is reverted with its memory matches a reply to a request by 20 bits of a hash. | [entry](fixed-bugs/reverted-validator.md) |
 | A leader that is reverted with its memory can repeat a read's token. | [entry](decisions/witnesses.md) |
 | With one replica, a muster after `witness abandon` asks nobody. | [entry](decisions/breaking-witnesses.md) |
-| A clone of a store that keeps inodes and times passes for the original. | [entry](fixed-bugs/complete-copies.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
-| A torn write whose one block of proof is damaged too passes for damage. | [entry](decisions/stamped-log.md) |
 
 ## Security
 
@@ -28,6 +26,7 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | --- | --- |
 | Shards stop if one witness is down and another restarts, or if rival leaders have each marked one and the third restarts. | [entry](fixed-bugs/tied-marks.md) |
 | A voter with the longest log that reaches no witness binds a restarted partner. | [entry](decisions/breaking-witnesses.md) |
+| A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
 | A stray file among a node's own stops it at every start, with "the disk failed". | |

@@ -282,3 +282,22 @@ async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_wi
     cluster.wait_until_archived().await;
     assert_eq!(fs::read_to_string(&file).unwrap(), sound);
 }
+
+/// Hard links keep inodes and times, as a clone of a file server does.
+#[tokio::test]
+async fn nothing_is_dropped_into_clones_of_both_stores() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let stores = cluster.local.archive_dirs();
+    let clones = stores.each_ref().map(|it| it.with_extension("clone"));
+    cluster.local.cut_power();
+    for (store, clone) in stores.iter().zip(&clones) {
+        assert!(Command::new("cp").arg("-al").args([store, clone]).status().unwrap().success());
+    }
+    cluster.mount(&[0, 1, 2], &clones).await;
+    cluster.coins(1).await;
+    cluster.wait_until_archived().await;
+    tollgate_known_bug::known_bug_async("clones-of-every-store", "only the clones have it", async {
+        assert_eq!(cluster.payments_in(&stores[0]).await, Some(1), "only the clones have it");
+    })
+    .await;
+}
