@@ -14,6 +14,7 @@ mod one_history;
 mod stores;
 mod under_load;
 mod wallets;
+mod whole_life;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
