@@ -31,8 +31,8 @@ pub struct Args {
     /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<IdRange>,
-    /// Only payments with timestamps after this time: a time ago such as 10min, one with its offset such as 2030-01-31T09:00:00Z,
-    /// or a timestamp in Unix microseconds.
+    /// Only payments with timestamps after this time: so much ledger time ago, such as 10min, a time with its offset such as
+    /// 2030-01-31T09:00:00Z, or a timestamp in Unix microseconds.
     /// With `now`, all that are accepted once the cluster has answered, whatever the clocks say
     #[arg(long, value_name = "TIME", value_parser = parse_moment)]
     since: Option<Moment>,
@@ -57,6 +57,8 @@ pub struct Args {
 #[derive(Clone, Copy)]
 enum Moment {
     Present,
+    /// Before the ledger's present. This machine's clock may be far ahead of that after an outage.
+    Ago(Duration),
     At(u64),
 }
 
@@ -74,18 +76,23 @@ async fn print_feed(args: Args) -> Result<()> {
     let range = args.range.unwrap_or(IdRange::ALL);
     // How far the saved cursor is complete, if there is one.
     let mut saved_until = saved.as_ref().map(FeedCursor::complete_until);
-    let start = saved.unwrap_or_else(|| match args.since.unwrap_or(Moment::At(0)) {
-        Moment::Present => FeedCursor::at_present(range, unix_us(SystemTime::now())),
-        Moment::At(time) => FeedCursor::new(range, time),
-    });
+    let ledger_time = async |moment| match moment {
+        Moment::Present => present(&args.to, range).await,
+        Moment::Ago(span) => {
+            Ok(Duration::from_micros(present(&args.to, range).await?).saturating_sub(span).as_micros() as u64)
+        }
+        Moment::At(time) => Ok(time),
+    };
+    let start = match (saved, args.since.unwrap_or(Moment::At(0))) {
+        (Some(saved), _) => saved,
+        (None, Moment::Present) => FeedCursor::at_present(range, unix_us(SystemTime::now())),
+        (None, since) => FeedCursor::new(range, ledger_time(since).await?),
+    };
     let owners = OwnerFilter::of(args.owner.iter().map(|owner| owner.address().0));
     let mut reader = FeedReader::new(args.to.endpoints()?, start.clone(), owners)?.within_token();
     let has_requests = args.owner.iter().any(|owner| matches!(owner, Payee::Request(_)));
     let is_wanted = |payment: &Accepted| !has_requests || args.owner.iter().any(|it| concerns(payment, it));
-    let until = match args.until.unwrap_or(Moment::At(u64::MAX)) {
-        Moment::Present => present(&args.to, range).await?,
-        Moment::At(time) => time,
-    };
+    let until = ledger_time(args.until.unwrap_or(Moment::At(u64::MAX))).await?;
     let mut out = BufWriter::new(std::io::stdout());
     let save = |cursor: &FeedCursor| {
         args.cursor
@@ -228,7 +235,11 @@ fn parse_owner(text: &str) -> Result<Payee> {
 }
 
 fn parse_moment(text: &str) -> Result<Moment> {
-    if text == "now" { Ok(Moment::Present) } else { parse_time(text).map(Moment::At) }
+    match (text, tollgate_index::read_time(text), humantime::parse_duration(text)) {
+        ("now", ..) => Ok(Moment::Present),
+        (_, None, Ok(span)) => Ok(Moment::Ago(span)),
+        _ => parse_time(text).map(Moment::At),
+    }
 }
 
 pub fn parse_time(text: &str) -> Result<u64> {

@@ -140,6 +140,17 @@ async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() 
     assert_exactly(&read, later);
 }
 
+#[tokio::test]
+async fn a_time_ago_counts_from_the_ledgers_present_and_not_from_the_readers_clock() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let minted = mint_to(&cluster, &cluster.alice, 6).await;
+    let mut feed = Command::from(cluster.local.command());
+    feed.args(["feed", "--since", "10min", "--until", "now", "--json"]);
+    let output = feed.envs(clock_an_hour_ahead(cluster.local.dir())).output().await.unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(minted.iter().all(|id| printed.contains(&id.to_string())), "{output:?}");
+}
+
 /// The history takes several batches, and the reader starts again from its cursor after each.
 #[tokio::test]
 async fn a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will() {
