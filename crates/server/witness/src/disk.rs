@@ -36,7 +36,7 @@ pub(crate) struct Disk {
 /// Creates a disk for the witness called `name`, which only builds with `format` can open. Its ID must be random.
 pub fn create_disk(data_dir: &Path, cluster: ClusterId, name: &str, disk: u64, format: u16) -> Result<()> {
     let (path, label) = (data_dir.join(MARKS), Label { cluster, name: name.into(), disk: DiskId(disk) });
-    ensure!(!path.exists(), "{} already exists", path.display());
+    ensure!(!path.try_exists()?, "{} already exists", path.display());
     let created = SyncedFile::create(&path, format, borsh::to_vec(&label)?, &[]);
     created.map(drop).with_context(|| format!("cannot create {}", path.display()))
 }
@@ -54,7 +54,7 @@ impl Disk {
         // The last process may have died before it had synced the name of a larger file.
         lock.sync_all()?;
         let first = founding_data.join(MARKS);
-        if !path.try_exists()? && first.exists() {
+        if !path.try_exists()? && first.try_exists()? {
             move_file(&first, &path)?;
         }
         let begin_again = || {

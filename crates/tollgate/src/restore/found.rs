@@ -62,12 +62,12 @@ pub async fn run(args: Args) -> Result<()> {
     create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
     let lock = File::open(out)?;
     lock.try_lock().with_context(|| format!("another restore is writing {}", out.display()))?;
-    if out.join(WRITTEN).exists() {
+    if out.join(WRITTEN).try_exists()? {
         publish(out)?;
         println!("The restore is finished. {} has the folders of the new cluster.", out.display());
         return Ok(());
     }
-    ensure!(!out.join(ADMIN).exists(), "{} already holds a cluster; choose another --out", out.display());
+    ensure!(!out.join(ADMIN).try_exists()?, "{} already holds a cluster; choose another --out", out.display());
 
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;
@@ -95,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
     founding.write(&open_all(&cluster.stores)?, &claim(out)?).await?;
 
     let (draft, explanation) = (out.join(DRAFT), cluster.explain(out)?);
-    if draft.exists() {
+    if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
     }
     cluster.write(&draft)?;
@@ -110,7 +110,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 fn claim(out: &Path) -> Result<String> {
     let path = out.join(CLAIM);
-    if !path.exists() {
+    if !path.try_exists()? {
         write_text(&path, &format!("{:016x}", rand::random::<u64>()))?;
     }
     Ok(fs::read_to_string(path)?)
