@@ -338,7 +338,8 @@ mod tests {
     #[test]
     fn under_load_it_is_enough_that_each_shard_is_heard_in_some_look() {
         let without = |shard: &str, digest| {
-            let mut audit = Audit { unheard: [shard.into()].into(), unheard_problems: 1, ..unbalanced(digest, 0) };
+            let mut audit =
+                Audit { unheard: [shard.into()].into(), unheard_problems: 1, ..unbalanced(digest, 0) };
             audit.problems.insert(0, "no leader".into());
             audit
         };

@@ -79,7 +79,11 @@ impl Archive {
     pub async fn check_sealed_at(&self, expiry: u32) -> Result<Vec<(Coverage, bool)>> {
         let (epoch, mut files) = (self.epoch().number, Vec::new());
         for span in ExpirySpan::containing(expiry, self.manifest.period_seconds) {
-            files.extend(self.list_sealed(epoch, span).await?.iter().map(|&range| Coverage { epoch, range, span }));
+            files.extend(self.list_sealed(epoch, span).await?.iter().map(|&range| Coverage {
+                epoch,
+                range,
+                span,
+            }));
         }
         let check = async |file| match self.read_sealed(&file).await {
             Err(Error::Damaged { .. }) => Ok((file, false)),

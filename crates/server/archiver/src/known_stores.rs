@@ -117,7 +117,11 @@ fn read(path: &Path) -> io::Result<String> {
     let text = std::fs::read_to_string(path)?;
     let stores = String::from_iter(text.split_inclusive('\n').filter(|line| line.matches('\t').count() == 1));
     let is_of_release = text == stores && text.ends_with('\n') && !text.contains(CHECKSUM);
-    if is_of_release || text == with_checksum(&stores) { Ok(text) } else { Err(ErrorKind::InvalidData.into()) }
+    if is_of_release || text == with_checksum(&stores) {
+        Ok(text)
+    } else {
+        Err(ErrorKind::InvalidData.into())
+    }
 }
 
 fn with_checksum(stores: &str) -> String {

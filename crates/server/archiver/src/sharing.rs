@@ -72,8 +72,10 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
         was_alone = is_alone;
         if let Err(error) = result {
             health.note_store_failure(number, locations.get(number), &error);
-            if matches!(&error, Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. })
-            {
+            if matches!(
+                &error,
+                Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. }
+            ) {
                 // If this fails, the alarm stands.
                 _ = timeout(PROBE_WITHIN, archiver.archive.mend_for_opening(number)).await;
             }
@@ -414,7 +416,10 @@ async fn ask(
     let Peers { identity, from, encode } = &archiver.peers;
     let request = encode(ArchiveCall::CheckProbe(number as u32, probe));
     let call = tollgate_mesh::call(identity, *from, &peer.profile.peer_address, &request);
-    borsh::from_slice(&timeout(ANSWER_WITHIN + archiver.archive.lease.slowness(number), call).await.ok()?.ok()?).ok()
+    borsh::from_slice(
+        &timeout(ANSWER_WITHIN + archiver.archive.lease.slowness(number), call).await.ok()?.ok()?,
+    )
+    .ok()
 }
 
 /// What a node whose store works makes of another's probe.

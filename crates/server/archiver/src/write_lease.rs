@@ -50,7 +50,12 @@ impl WriteLease {
     fn check(&self) -> Result<(), Error> {
         // From one question to the next answer, a probe is sought, another is left, and that one is sought.
         let term = |store| TERM + 3 * self.slowness(store);
-        let holds = self.asked.lock().iter().zip(0..).all(|(asked, store)| asked.is_some_and(|it| it.elapsed() < term(store)));
+        let holds = self
+            .asked
+            .lock()
+            .iter()
+            .zip(0..)
+            .all(|(asked, store)| asked.is_some_and(|it| it.elapsed() < term(store)));
         if holds { Ok(()) } else { Err(Error::Untrusted) }
     }
 }

@@ -67,7 +67,11 @@ pub async fn run(args: Args) -> Result<()> {
         println!("The restore is finished. {} has the folders of the new cluster.", out.display());
         return Ok(());
     }
-    ensure!(!out.join(ADMIN).try_exists()?, "{} already holds a cluster; choose another --out", out.display());
+    ensure!(
+        !out.join(ADMIN).try_exists()?,
+        "{} already holds a cluster; choose another --out",
+        out.display()
+    );
 
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;

@@ -25,7 +25,12 @@ impl Voter {
     }
 
     /// Ask about a source shard first. A split that the node never applied makes a replica with no entry, which votes as such.
-    pub fn replica(&mut self, group: GroupId, saved: Option<ReplicaId>, members: &Membership) -> Option<ReplicaId> {
+    pub fn replica(
+        &mut self,
+        group: GroupId,
+        saved: Option<ReplicaId>,
+        members: &Membership,
+    ) -> Option<ReplicaId> {
         if self.stored.contains(&group) {
             self.has_abstained |= saved.is_none();
             return saved;

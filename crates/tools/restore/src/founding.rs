@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tollgate_archive::{
-    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Notebook, Opening, Predecessor, Record,
-    RestoreClaims, Root, Store, StreamCursor,
+    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Notebook, Opening,
+    Predecessor, Record, RestoreClaims, Root, Store, StreamCursor,
 };
 use tollgate_directory::{Genesis, Restored};
 use tollgate_export::StreamEnd;
@@ -180,12 +180,16 @@ impl<'a> Founding<'a> {
     /// No node will use the stores that are left behind. Without this, they would look as if no cluster had run in the new epoch.
     async fn tell_old_stores_of(&self, new: &[(String, Store)]) -> Result<()> {
         let archives = try_join_all(new.iter().map(|(_, store)| self.open(store, self.epoch.number))).await?;
-        let books = archives.iter().zip(new).map(|(it, (name, _))| Notebook::open(it, name.clone(), rand::random()));
+        let books =
+            archives.iter().zip(new).map(|(it, (name, _))| Notebook::open(it, name.clone(), rand::random()));
         let books = try_join_all(books).await?;
         for (name, store) in self.old.names.iter().zip(&self.old.stores) {
             if new.iter().all(|(kept, _)| kept != name) {
                 let left = self.open(store, self.epoch.number).await?;
-                Notebook::open(&left, name.clone(), 0).await?.write(&Notebook::list_of(&books).await?).await?;
+                Notebook::open(&left, name.clone(), 0)
+                    .await?
+                    .write(&Notebook::list_of(&books).await?)
+                    .await?;
             }
         }
         Ok(())

@@ -185,8 +185,10 @@ impl OldEpoch {
     /// Lowers `sealed_below` past the last sealed files, for as long as they are damaged. The new epoch takes their IDs from the streams.
     async fn before_damage(&self, mut sealed_below: u32) -> Result<u32> {
         while sealed_below > self.source.epoch().ids_from() {
-            let files = try_join_all(self.archives.iter().map(|it| it.check_sealed_at(sealed_below - 1))).await?;
-            let (sound, damaged): (Vec<_>, Vec<_>) = files.into_iter().flatten().partition(|(_, is_sound)| *is_sound);
+            let files =
+                try_join_all(self.archives.iter().map(|it| it.check_sealed_at(sealed_below - 1))).await?;
+            let (sound, damaged): (Vec<_>, Vec<_>) =
+                files.into_iter().flatten().partition(|(_, is_sound)| *is_sound);
             let is_covered = cover_all(sound.iter().map(|(it, _)| it.range).collect());
             match damaged.iter().map(|(it, _)| it.span.start).max() {
                 Some(start) if !is_covered => sealed_below = start,

@@ -132,7 +132,8 @@ impl Plan {
             watermark: if old.went_back { complete } else { complete.max(end.watermark) },
             missing: believes_marks.then(|| most_missing(end, &marks)),
         }));
-        let times = ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
+        let times =
+            ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
         let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));

@@ -168,8 +168,14 @@ fn read_shards(
     while let Some(shard) = salvage.next_shard()? {
         let tails = read_spool(genesis, &shard, storage)?;
         let SalvagedShard { group, replica, range, last: (last, hash), memberships, .. } = shard;
-        let end =
-            voter.replica(group, replica, &memberships[0]).map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
+        let end = voter.replica(group, replica, &memberships[0]).map(|replica| LogEnd {
+            replica,
+            range,
+            last,
+            hash,
+            memberships,
+            tails: Vec::new(),
+        });
         shards.push(Salvaged { group, tails, end });
         progress.inc(1);
     }

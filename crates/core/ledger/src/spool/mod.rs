@@ -213,8 +213,14 @@ impl Spool {
                 let watermark = if planted(Bug::WatermarkAhead) { watermark } else { page.watermark_before };
                 return Some(SpoolSlice { from, pages, end: page.start, watermark });
             }
-            let (bytes, checksum) = index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone()).unzip();
-            pages.push(SlicePage { number: self.first_page + index as u64, start: page.start, bytes, checksum });
+            let (bytes, checksum) =
+                index.checked_sub(self.written_pages()).map(|index| self.unwritten[index].clone()).unzip();
+            pages.push(SlicePage {
+                number: self.first_page + index as u64,
+                start: page.start,
+                bytes,
+                checksum,
+            });
             size_bytes += page.size_bytes;
         }
         let (page, end) = self.copy_open_page(from, max_bytes.saturating_sub(size_bytes));
@@ -258,17 +264,17 @@ impl Spool {
     }
 
     fn close_page(&mut self) {
-            // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
-            let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
-            let page = std::mem::replace(&mut self.open.bytes, next);
-            // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page
-            // that coins may share (journal/decisions/applying-in-batches.md).
-            let has_grown = page.capacity() > self.open.bytes.capacity();
-            let page = if has_grown { Bytes::copy_from_slice(&page) } else { page.into() };
-            self.unwritten.push_back((page, std::mem::take(&mut self.open.checksum).finalize()));
-            self.unwritten_bytes += self.open.summary.size_bytes;
-            self.add_page(self.open.summary);
-            self.open.summary = PageSummary::empty_at(self.end());
+        // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
+        let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
+        let page = std::mem::replace(&mut self.open.bytes, next);
+        // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page
+        // that coins may share (journal/decisions/applying-in-batches.md).
+        let has_grown = page.capacity() > self.open.bytes.capacity();
+        let page = if has_grown { Bytes::copy_from_slice(&page) } else { page.into() };
+        self.unwritten.push_back((page, std::mem::take(&mut self.open.checksum).finalize()));
+        self.unwritten_bytes += self.open.summary.size_bytes;
+        self.add_page(self.open.summary);
+        self.open.summary = PageSummary::empty_at(self.end());
     }
 
     pub(crate) fn push_split(&mut self, split: Split) {
@@ -334,7 +340,8 @@ impl Spool {
     pub(crate) fn take_page(&mut self) -> Option<(u64, Bytes)> {
         let number = self.first_page + self.written_pages() as u64;
         let is_over_limit = self.unwritten_bytes > self.limits.memory_bytes;
-        let (bytes, checksum) = self.unwritten.pop_front_if(|_| is_over_limit || number < self.captured_pages)?;
+        let (bytes, checksum) =
+            self.unwritten.pop_front_if(|_| is_over_limit || number < self.captured_pages)?;
         page::verify(&bytes, checksum);
         reached(if is_over_limit { "spool: a page spilled" } else { "spool: a page checkpointed" });
         self.unwritten_bytes -= bytes.len() as u64;

@@ -245,24 +245,28 @@ impl Archive {
     }
 }
 
-pub(crate) async fn checked_file(store: &Store, ledger: LedgerId, name: &str) -> Result<Option<(Bytes, Content)>> {
-        let Some(file) = store.get(name).await? else { return Ok(None) };
-        let name = name.to_owned();
-        compute(move || {
-            let content = if names::parse_rotation(&name).is_some() {
-                Content::Rotation(decode_json(&name, Some(ledger), &file)?)
-            } else if name.ends_with(".json") {
-                Content::Epoch(decode_json(&name, Some(ledger), &file)?)
-            } else if !name.ends_with(".parquet") {
-                Content::Cursor(frame::decode(&name, ledger, &file)?)
-            } else if name.contains("/ids/") {
-                Content::Ids(table::decode(&name, ledger, &file)?.1)
-            } else {
-                let (header, payments) = table::decode(&name, ledger, &file)?;
-                Segment { header, payments }.check().map_err(|rule| Error::damaged(&name, rule))?;
-                Content::Cursor(header.end)
-            };
-            Ok(Some((file, content)))
-        })
-        .await
+pub(crate) async fn checked_file(
+    store: &Store,
+    ledger: LedgerId,
+    name: &str,
+) -> Result<Option<(Bytes, Content)>> {
+    let Some(file) = store.get(name).await? else { return Ok(None) };
+    let name = name.to_owned();
+    compute(move || {
+        let content = if names::parse_rotation(&name).is_some() {
+            Content::Rotation(decode_json(&name, Some(ledger), &file)?)
+        } else if name.ends_with(".json") {
+            Content::Epoch(decode_json(&name, Some(ledger), &file)?)
+        } else if !name.ends_with(".parquet") {
+            Content::Cursor(frame::decode(&name, ledger, &file)?)
+        } else if name.contains("/ids/") {
+            Content::Ids(table::decode(&name, ledger, &file)?.1)
+        } else {
+            let (header, payments) = table::decode(&name, ledger, &file)?;
+            Segment { header, payments }.check().map_err(|rule| Error::damaged(&name, rule))?;
+            Content::Cursor(header.end)
+        };
+        Ok(Some((file, content)))
+    })
+    .await
 }

@@ -35,7 +35,8 @@ struct Life {
 async fn each_store_alone_restores_every_ack_all_through_a_ledgers_life() {
     let cluster = TestCluster::start_as(spec(3)).await;
     let (stores, coins) = (cluster.local.archive_dirs(), cluster.coins(CHAINS).await);
-    let mut life = Life { cluster, stores, coins, acked: Vec::new(), money: 10 * CHAINS as u128, spec: spec(1) };
+    let mut life =
+        Life { cluster, stores, coins, acked: Vec::new(), money: 10 * CHAINS as u128, spec: spec(1) };
 
     life.step("upgrade", Life::upgrade).await;
     life.step("rotate", Life::rotate).await;
@@ -87,7 +88,10 @@ impl Life {
 
     async fn drill(&self, store: &Path, present: u64) {
         let source = Source::open(vec![Store::directory(store).unwrap()], None).await.unwrap();
-        eventually("the uploads", async || (source.lowest_watermark().await.unwrap() >= present).then_some(())).await;
+        eventually("the uploads", async || {
+            (source.lowest_watermark().await.unwrap() >= present).then_some(())
+        })
+        .await;
         let (folder, only) = (self.cluster.local.dir().to_owned(), format!("--archive {}", store.display()));
         self.run(&format!("audit --offline {only}")).await;
         let spec = self.spec.clone();
@@ -99,13 +103,20 @@ impl Life {
     async fn check(&self, restored: &TestCluster) {
         let client = restored.via(0);
         for some in self.acked.chunks(64) {
-            for (acked, found) in some.iter().zip(join_all(some.iter().map(|it| client.payment(it.id()))).await) {
-                assert!(matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if signed == acked), "{found:?}");
+            for (acked, found) in
+                some.iter().zip(join_all(some.iter().map(|it| client.payment(it.id()))).await)
+            {
+                assert!(
+                    matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if signed == acked),
+                    "{found:?}"
+                );
             }
         }
-        let (mut reader, present, mut fed) = (restored.reader(FeedCursor::default()), present(client).await, 0);
+        let (mut reader, present, mut fed) =
+            (restored.reader(FeedCursor::default()), present(client).await, 0);
         while reader.complete_until() < present {
-            fed += tokio::time::timeout(PATIENCE, reader.next()).await.expect("the feed goes on").unwrap().len();
+            fed +=
+                tokio::time::timeout(PATIENCE, reader.next()).await.expect("the feed goes on").unwrap().len();
         }
         assert_eq!(fed, CHAINS + self.acked.len());
         assert_eq!(restored.audit().await.unspent, self.money);
@@ -129,7 +140,8 @@ impl Life {
 
     async fn rotate(&mut self) {
         let old = std::mem::replace(&mut self.cluster.issuer, new_key());
-        let rotation = rotation(self.cluster.ledger, 1, &Issuer::from(&old), &Issuer::from(&self.cluster.issuer));
+        let rotation =
+            rotation(self.cluster.ledger, 1, &Issuer::from(&old), &Issuer::from(&self.cluster.issuer));
         eventually("the rotation", async || self.cluster.admin(0).rotate(&rotation).await.ok()).await;
     }
 
@@ -168,7 +180,11 @@ impl Life {
         for epoch in fs::read_dir(other.join(names::EPOCHS)).unwrap().map(Result::unwrap) {
             let folder = new.join(names::EPOCHS).join(epoch.file_name());
             fs::create_dir_all(&folder).unwrap();
-            ["epoch.json", "notes"].map(|it| epoch.path().join(it)).iter().filter(|it| it.exists()).for_each(|it| copy(it, &folder));
+            ["epoch.json", "notes"]
+                .map(|it| epoch.path().join(it))
+                .iter()
+                .filter(|it| it.exists())
+                .for_each(|it| copy(it, &folder));
         }
         copy(&other.join(names::MANIFEST), &new);
         // A write that is under way may create the lost store's folder again.
