@@ -32,7 +32,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_archive::{Error, LeftProbe, Mirror, Probe, names};
+use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
 use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 
 use crate::archiver::Archiver;

@@ -52,7 +52,7 @@ async fn after_a_start_from_a_backup_the_plan_believes_no_mark_and_the_newest_di
     assert_eq!(old.via(0).status(archived.coin.payment).await.unwrap(), PaymentState::Accepted);
     old.local.kill_all();
     let folder = old.local.dir();
-    assert_says(try_plan(folder, "--retire").unwrap(), "holes     in 4 of 4 shards");
+    assert_says(try_plan(folder, "--retire").unwrap(), "holes     in 6 of 6 shards");
 
     for node in 0..2 {
         let disk = old.local.node(node).data_dir();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_archive::names;
 use tollgate_client::{FoundPayment, feed::FeedCursor};
-use tollgate_payment::{Draft, Expiry, Input, Issuer, Placement, SignedPayment};
+use tollgate_payment::{Appointment, Draft, Expiry, Input, Issuer, Placement, SignedPayment};
 
 use super::issuers::rotation;
 use super::*;
@@ -107,7 +107,7 @@ impl Life {
                 some.iter().zip(join_all(some.iter().map(|it| client.payment(it.id()))).await)
             {
                 assert!(
-                    matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if signed == acked),
+                    matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if **signed == *acked),
                     "{found:?}"
                 );
             }
@@ -120,7 +120,11 @@ impl Life {
         }
         assert_eq!(fed, CHAINS + self.acked.len());
         assert_eq!(restored.audit().await.unspent, self.money);
-        assert_eq!(client.ledger().await.unwrap().issuer, self.cluster.issuer.public());
+        let issuers = eventually("the issuers", async || restored.admin(0).issuers().await.ok()).await;
+        assert_eq!(
+            Appointment::latest(&restored.ledger, &issuers.rotations).issuer,
+            self.cluster.issuer.public()
+        );
     }
 
     async fn run(&self, words: &str) {
