@@ -132,9 +132,10 @@ impl NodeArchive {
                 && archive.check_present().await.is_ok()
             {
                 let store = self.store(number).await?;
+                // Each takes the other kind of file as proof that the store is this ledger's.
+                self.health.note_restored(archive.mend_epochs_of(&store).await.unwrap_or_default());
                 let has_mended = archive.mend_manifest_of(&store).await?;
                 self.health.note_restored(has_mended.then(|| names::MANIFEST.into()));
-                self.health.note_restored(archive.mend_epochs_of(&store).await?);
                 break;
             }
         }

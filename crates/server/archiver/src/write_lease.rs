@@ -74,5 +74,10 @@ mod tests {
         lease.renew(0, Instant::now());
         assert!(lease.covering(write(TERM / 2)).await.is_ok());
         assert!(lease.covering(write(TERM)).await.is_err());
+
+        lease.set_slowness(0, TERM / 2);
+        lease.renew(0, Instant::now());
+        assert!(lease.covering(write(2 * TERM)).await.is_ok(), "a slow store takes longer to check again");
+        assert!(lease.covering(write(TERM)).await.is_err());
     }
 }

@@ -151,3 +151,18 @@ async fn payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_t
     assert!(took < Duration::from_secs(10), "the payments took {took:?}");
     cluster.own_alarm(0, "does not share its archive").await;
 }
+
+/// A peer reads the store twice to see a probe, and used to have 5 s for that.
+#[tokio::test]
+async fn stores_that_take_three_seconds_a_call_are_confirmed() {
+    let mut cluster = TestCluster::start_as(crate::archive::spec(&[])).await;
+    cluster.coins(6).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.kill_all();
+    for node in cluster.local.nodes_mut() {
+        std::fs::remove_file(node.data_dir().join("archive-checked")).unwrap();
+        node.set("archive_delay_ms", 3_000);
+        node.start().unwrap();
+    }
+    cluster.wait_until_stores_are_known().await;
+}

@@ -151,11 +151,10 @@ impl Life {
 
     async fn seal(&mut self) {
         let cluster = &self.cluster;
-        let ledger = tollgate_payment::Ledger { issuer: cluster.issuer.public(), ..cluster.ledger };
         let short_lived = async || {
             let draft = Draft::mint(rand::random(), vec![to(&cluster.alice, 1)]);
             let mint = draft.expiring(Expiry::after(Duration::from_secs(2))).seal().unwrap();
-            let mint = mint.sign(&ledger, &[&cluster.issuer]).unwrap();
+            let mint = Issuer::from(&cluster.issuer).propose(cluster.ledger, mint).finish().unwrap();
             cluster.via(0).submit(&mint).await.ok().map(|()| mint)
         };
         let mint = eventually("a mint before its expiry", short_lived).await;
