@@ -29,6 +29,8 @@ const LOOKS_AT_ONCE: usize = 64;
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(20);
 /// A first start waits this long to learn that the archive is wrong, and then goes on as through any outage.
 const FIRST_LOOK: Duration = Duration::from_secs(5);
+/// See [`Mirrors::with_upload_skew`].
+const UPLOAD_SKEW: Duration = Duration::from_secs(15);
 
 pub struct NodeArchive {
     /// Empty if the cluster discards its payments.
@@ -95,7 +97,7 @@ impl NodeArchive {
             locations,
             known,
             runtime: runtime.handle().clone(),
-            stores: Mirrors::new(count),
+            stores: Mirrors::new(count).with_upload_skew(UPLOAD_SKEW),
             lease: WriteLease::new(count),
             opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
             looks: (0..count).map(|_| Semaphore::new(LOOKS_AT_ONCE)).collect(),

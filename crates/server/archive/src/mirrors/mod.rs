@@ -45,6 +45,8 @@ pub struct Mirrors {
     preferred: AtomicUsize,
     /// Files that a read has found damaged in some store, until [`Self::restore_suspects`].
     suspects: Mutex<BTreeSet<String>>,
+    /// How much later an upload may reach one store than another.
+    upload_skew: Duration,
 }
 
 /// One of the stores.
@@ -178,7 +180,12 @@ impl Mirrors {
     pub fn new(stores: usize) -> Self {
         let store = |number| Mirror { number, ..Mirror::default() };
         let stores = (0..stores as u32).map(store).collect();
-        Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default() }
+        Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default(), upload_skew: Duration::ZERO }
+    }
+
+    /// A comparison waits so long for a file that only a new store has, before it takes that for the sign of a fork.
+    pub fn with_upload_skew(self, upload_skew: Duration) -> Self {
+        Self { upload_skew, ..self }
     }
 
     pub fn stores(&self) -> &[Mirror] {

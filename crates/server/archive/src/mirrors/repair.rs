@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{FutureExt, join_all};
+use tokio::time::{Instant, sleep};
 use tollgate_archive_rules::{AcceptedId, Epoch, Segment, StreamCursor, names};
 use tollgate_payment::LedgerId;
 
@@ -23,6 +25,7 @@ const MAX_NAMES: usize = 100_000;
 
 /// Reading files back finds the others in time.
 const MAX_SUSPECTS: usize = 64;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// What a comparison of the stores did.
 #[derive(Debug, Default)]
@@ -113,10 +116,15 @@ impl Mirrors {
             };
             archive.store.visit(folder, keep).await.map(|()| sizes)
         });
-        let listings = listings.await?;
+        let (listings, arrivals_end) = (listings.await?, Instant::now() + self.upload_skew);
         let differs = |name: &&String| listings.iter().any(|it| it.get(*name) != listings[0].get(*name));
         for name in BTreeSet::from_iter(listings.iter().flat_map(BTreeMap::keys).filter(differs)) {
-            match self.restore(name).await {
+            let mut outcome = self.restore(name).await;
+            while matches!(outcome, Err(Error::OnlyInNewStore { .. })) && Instant::now() < arrivals_end {
+                sleep(LOOK_AGAIN_AFTER).await;
+                outcome = self.restore(name).await;
+            }
+            match outcome {
                 Ok(has_restored) => comparison.restored.extend(has_restored.then(|| name.to_string())),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) if comparison.shows_a_fork() => {}
@@ -205,11 +213,11 @@ impl Mirrors {
     pub(super) async fn copies<'a, T, F>(
         &'a self,
         read: impl Fn(&'a Archive) -> F,
-    ) -> Result<Vec<Result<Option<T>>>>
+    ) -> Result<Vec<Result<T>>>
     where
-        F: Future<Output = Result<Option<T>>>,
+        F: Future<Output = Result<T>>,
     {
-        let unless_transient = |copy: Result<Option<T>>| match copy {
+        let unless_transient = |copy: Result<T>| match copy {
             Err(error) if error.is_transient() => Err(error),
             copy => Ok(copy),
         };

@@ -52,7 +52,9 @@ impl Mirrors {
         }
         let (ledger, label) = (self.any().ok_or(Error::Untrusted)?.ledger(), writer.label());
         let addition = Addition::encode(ledger, from, records, watermark).await?;
-        let outcomes = self.on_all(|store| store.add(&addition, Some(&label))).await?;
+        // A damaged file in one store must not cut the other writes short, since only they can repair it.
+        let outcomes = self.copies(|store| store.add(&addition, Some(&label))).await?;
+        let outcomes = outcomes.into_iter().collect::<Result<Vec<_>>>()?;
         drop(addition);
         if outcomes.iter().any(|outcome| *outcome != outcomes[0]) {
             return Err(Error::Mismatch { name: names::segment(&from) });

@@ -381,3 +381,38 @@ async fn a_new_shard_writes_nothing_until_its_split_is_archived() {
     _ = node.append(writer(1), (origin(), Expiry(0)), vec![split], 0).await.unwrap();
     _ = node.append(writer(1), (new, Expiry(0)), payments(HALF, 1..=1), 0).await.unwrap();
 }
+
+/// A node whose second store is slow.
+async fn lopsided(sites: &Sites) -> Mirrors {
+    let [quick, slow] = sites.0.each_ref().map(|site| site.store.clone());
+    node_on(1, &[quick, slow.with_delay(std::time::Duration::from_millis(100))]).await
+}
+
+#[tokio::test]
+async fn a_segment_that_is_damaged_in_the_only_store_that_it_has_reached_is_uploaded_to_the_other() {
+    let sites = Sites::new().await;
+    let (node, name) = (lopsided(&sites).await, names::segment(&origin()));
+    append(&node, writer(1), origin(), 0).await.unwrap();
+    fs::write(&sites.paths(&name)[0], [0; 500]).unwrap();
+    fs::remove_file(&sites.paths(&name)[1]).unwrap();
+    assert!(matches!(append(&node, writer(1), origin(), 0).await, Err(Error::Damaged { .. })));
+    assert!(node.restore(&name).await.unwrap());
+}
+
+#[tokio::test]
+async fn an_upload_that_has_reached_only_the_new_store_so_far_is_no_sign_of_a_fork() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await.with_upload_skew(std::time::Duration::from_secs(90));
+    append(&node, writer(1), origin(), 0).await.unwrap();
+    let mut probe = node.leave_probe(&node.stores()[0], NodeId(1)).await.unwrap();
+    probe.is_write_only = true;
+    node.stores()[0].confirm(probe).await;
+    let [_, late] = sites.paths(&names::segment(&origin()));
+    fs::rename(&late, sites.0[1].root.join("late")).unwrap();
+    let arrival = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        fs::rename(sites.0[1].root.join("late"), &late).unwrap();
+    };
+    let (comparison, is_clean) = tokio::join!(node.vet_new_stores(), arrival).0.unwrap();
+    assert!(is_clean, "{comparison:?}");
+}
