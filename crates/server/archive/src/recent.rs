@@ -3,15 +3,24 @@
 //! It goes by listings and not by the hash chain, so neither a gap nor a split that is not archived hides what lies beyond. A
 //! listed file must be read soundly from some store, since a store that throttles its readers looks as if it were damaged.
 
+use futures::future::{TryFutureExt, ready, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use futures::{TryFutureExt, future::ready};
 use tollgate_archive_rules::{Accepted, Record, names};
 
 use crate::{Archive, Error, OpenSegment, Result};
 
 const STREAMS_AT_ONCE: usize = 16;
-/// Each holds up to 64 MiB.
-const SEGMENTS_AT_ONCE: usize = 2;
+/// So many segments are read at once, or fewer if their files are larger than this together.
+const SEGMENTS_AT_ONCE: usize = 32;
+const BYTES_AT_ONCE: u64 = 8 << 20;
+/// Beyond a stream's newest so many segments, only one in so many is dated. The others are simply read.
+const DATE_EVERY: usize = 8;
+
+struct ListedSegment {
+    start: u64,
+    name: String,
+    size_bytes: u64,
+}
 
 #[derive(Clone, Copy)]
 pub struct Recent<'a> {
@@ -23,12 +32,14 @@ pub struct Recent<'a> {
 impl<'a> Recent<'a> {
     /// Whether the shard's stream has a record at `position`, or any later one.
     pub async fn stream_passes(self, shard: u32, position: u64) -> Result<bool> {
-        let Some((start, name)) = self.newest_first(shard).try_next().await? else { return Ok(false) };
+        let Some(ListedSegment { start, name, .. }) = self.newest_first(shard).try_next().await? else {
+            return Ok(false);
+        };
         Ok(start >= position
             || self.soundly(|it| open(it, &name)).await?.is_some_and(|it| it.holds(position)))
     }
 
-    /// The payments of all streams whose timestamps are above `time`, a segment's worth at a time, in no order.
+    /// The payments of all streams whose timestamps are above `time`, a few segments' worth at a time, in no order.
     pub fn payments_after(self, time: u64) -> BoxStream<'a, Result<Vec<Accepted>>> {
         let streams = names::streams(self.archive.epoch().number);
         let shards = async move { self.archive.store.numbered_folders(&streams, 16).await };
@@ -36,26 +47,30 @@ impl<'a> Recent<'a> {
             stream::iter(shards)
                 .flat_map_unordered(STREAMS_AT_ONCE, move |shard| self.segments_after(shard, time))
         });
-        let read = move |name: String| async move {
-            let segment = self.soundly(|it| it.read_segment(&name)).await?;
-            Ok(segment.into_iter().flat_map(|it| it.payments).filter(|it| it.timestamp > time).collect())
+        let read = move |names: Vec<String>| async move {
+            let segments =
+                try_join_all(names.iter().map(|name| self.soundly(|it| it.read_segment(name)))).await?;
+            let payments = segments.into_iter().flatten().flat_map(|it| it.payments);
+            Ok(payments.filter(|it| it.timestamp > time).collect())
         };
         // The search ends before the reads begin. If it were paused for them, it would keep the store's calls that they wait for.
-        let names =
-            names.try_flatten_stream().try_collect::<Vec<_>>().map_ok(|all| stream::iter(all).map(Ok));
-        names.try_flatten_stream().map_ok(read).try_buffer_unordered(SEGMENTS_AT_ONCE).boxed()
+        let names = names.try_flatten_stream().try_collect().map_ok(|all| stream::iter(batches(all)).map(Ok));
+        names.try_flatten_stream().and_then(read).boxed()
     }
 
-    /// Timestamps ascend within a stream, so the first segment that ends too early ends the search.
-    fn segments_after(self, shard: u32, time: u64) -> BoxStream<'a, Result<String>> {
-        let dated = self.newest_first(shard).and_then(move |(_, name)| async move {
-            Ok((self.soundly(|it| ends_by(it, &name, time)).await? == Some(true), name))
+    /// Timestamps ascend within a stream, so any segment that ends too early ends the search.
+    fn segments_after(self, shard: u32, time: u64) -> BoxStream<'a, Result<ListedSegment>> {
+        let dated = self.newest_first(shard).enumerate().then(move |(age, segment)| async move {
+            let (segment, is_dated) = (segment?, age < DATE_EVERY || age % DATE_EVERY == 0);
+            let is_early =
+                is_dated && self.soundly(|it| ends_by(it, &segment.name, time)).await? == Some(true);
+            Ok((is_early, segment))
         });
-        dated.try_take_while(|(is_early, _)| ready(Ok(!is_early))).map_ok(|(_, name)| name).boxed()
+        dated.try_take_while(|(is_early, _)| ready(Ok(!is_early))).map_ok(|(_, segment)| segment).boxed()
     }
 
-    /// The first position and the name of each segment. A folder is listed only when its turn comes.
-    fn newest_first(self, shard: u32) -> BoxStream<'a, Result<(u64, String)>> {
+    /// A folder is listed only when its turn comes.
+    fn newest_first(self, shard: u32) -> BoxStream<'a, Result<ListedSegment>> {
         let folders = async move {
             let stream = names::stream(self.archive.epoch().number, shard);
             let mut folders = self.archive.store.folders(&stream).await?;
@@ -63,10 +78,16 @@ impl<'a> Recent<'a> {
             Ok(stream::iter(folders.into_iter().rev().map(move |folder| Ok(format!("{stream}/{folder}")))))
         };
         let list = move |folder: String| async move {
-            let listed = self.archive.store.list(&folder).await?.into_iter();
-            let mut segments =
-                Vec::from_iter(listed.filter_map(|it| Some((names::parse_segment(&it)?.0, it))));
-            segments.sort_unstable();
+            let mut segments = Vec::new();
+            let note = |name: String, size_bytes| {
+                segments.extend(names::parse_segment(&name).map(|(start, _)| ListedSegment {
+                    start,
+                    name,
+                    size_bytes,
+                }))
+            };
+            self.archive.store.visit(&folder, note).await?;
+            segments.sort_unstable_by_key(|it| it.start);
             Result::<_>::Ok(stream::iter(segments.into_iter().rev().map(Ok)))
         };
         folders.try_flatten_stream().and_then(list).try_flatten().boxed()
@@ -88,6 +109,21 @@ impl<'a> Recent<'a> {
         }
         outcome
     }
+}
+
+fn batches(segments: Vec<ListedSegment>) -> Vec<Vec<String>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<String>>::new(), 0);
+    for ListedSegment { name, size_bytes, .. } in segments {
+        match batches.last_mut().filter(|it| it.len() < SEGMENTS_AT_ONCE && bytes < BYTES_AT_ONCE) {
+            Some(batch) => batch.push(name),
+            None => {
+                batches.push(vec![name]);
+                bytes = 0;
+            }
+        }
+        bytes += size_bytes;
+    }
+    batches
 }
 
 /// Whether the segment has a last payment, at or below `time`. Its watermark may be lower than that payment's timestamp.

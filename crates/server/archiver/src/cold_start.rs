@@ -7,17 +7,18 @@
 //! The comparison only reads, and asks no other node. So neither a full store nor a silent panel holds it up. A shard that fails
 //! it [tells the stores](Archive::note_went_back), for a restore to find.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{TryStreamExt, future::join_all};
+use futures::future::join_all;
 use tokio::time::timeout;
-use tollgate_archive::{Accepted, Archive, Error, Heard, Mirror, Recent, compute, hear_stores};
+use tollgate_archive::{Archive, Error, Heard, Mirror, Recent, hear_stores};
 use tollgate_lane::{Upload, UploadOutcome};
-use tollgate_payment::{Payment, SignedPayment};
-use tollgate_topology::{GroupId, IdRange, Incarnation};
+use tollgate_topology::{GroupId, Incarnation};
 
 use crate::archiver::Archiver;
 use crate::health::Work;
+use crate::shared_scan::{Question, find_forgotten, others};
 
 /// A store that hangs delays the alarm by this much.
 const NOTE_WITHIN: Duration = Duration::from_secs(5);
@@ -29,13 +30,13 @@ enum Loss {
 }
 
 struct Check<'a> {
-    archiver: &'a Archiver,
+    archiver: &'a Arc<Archiver>,
     group: GroupId,
     upload: &'a Upload,
 }
 
 pub(super) async fn check(
-    archiver: &Archiver,
+    archiver: &Arc<Archiver>,
     group: GroupId,
     upload: &Upload,
     starts: &[Incarnation],
@@ -93,42 +94,26 @@ impl<'a> Check<'a> {
     }
 
     /// A copy of the store may be an old one, and an empty mount point lists nothing. So neither may answer for the store.
-    async fn read(&self, number: usize, store: &Archive) -> Result<Option<Loss>, Error> {
+    async fn read(&self, number: usize, store: &Archive) -> Result<Option<Loss>, Arc<Error>> {
         let identity = store.identity().await?;
         if self.archiver.archive.known.identity(number).as_ref() != Some(&identity)
             && !store.is_original().await?
         {
-            return Err(Error::Untrusted);
+            return Err(Error::Untrusted.into());
         }
-        let loss = self.find_loss(store).await?;
-        if store.identity().await? == identity { Ok(loss) } else { Err(Error::Untrusted) }
+        let loss = self.find_loss(number, store).await?;
+        if store.identity().await? == identity { Ok(loss) } else { Err(Error::Untrusted.into()) }
     }
 
-    async fn find_loss(&self, store: &Archive) -> Result<Option<Loss>, Error> {
+    async fn find_loss(&self, number: usize, store: &Archive) -> Result<Option<Loss>, Arc<Error>> {
         let Upload { from, slice, .. } = self.upload;
         // The range at the spool's front includes the present one.
         let range = from.cursor(store.ledger(), store.epoch().number).range;
-        let opened = self.archiver.archive.stores.stores().iter().filter_map(Mirror::opened);
-        let others = Vec::from_iter(opened.filter(|other| !std::ptr::eq(*other, store)));
-        let recent = Recent { archive: store, others: &others };
+        let recent = Recent { archive: store, others: &others(self.archiver, store) };
         if recent.stream_passes(range.first, slice.end.position).await? {
             return Ok(Some(Loss::OwnRecord));
         }
-        let mut later = recent.payments_after(slice.watermark);
-        while let Some(payments) = later.try_next().await? {
-            let payments = compute(move || touching(range, payments)).await;
-            let forgotten = self.archiver.lanes.forgotten(self.group, payments).await.ok_or(Error::Busy)?;
-            if let Some(&id) = forgotten.first() {
-                return Ok(Some(Loss::Payment(id)));
-            }
-        }
-        Ok(None)
+        let question = Question { group: self.group, range, watermark: slice.watermark };
+        Ok(find_forgotten(self.archiver, number, question).await?.map(Loss::Payment))
     }
-}
-
-fn touching(range: IdRange, payments: Vec<Accepted>) -> Vec<Payment> {
-    let decoded = payments.into_iter().filter_map(|it| SignedPayment::decode(it.signed).ok());
-    let touches =
-        |it: &Payment| range.contains(&it.id()) || it.inputs().any(|it| range.contains(&it.coin.payment));
-    decoded.map(SignedPayment::into_payment).filter(touches).collect()
 }

@@ -28,6 +28,7 @@ mod routine;
 mod scrub;
 mod seal;
 mod settings;
+mod shared_scan;
 mod sharing;
 mod upload;
 mod verify;

@@ -31,7 +31,7 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
     });
 }
 
-async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
+async fn run(archiver: &Arc<Archiver>, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
     if let Some(starts) = &upload.doubts {
         return Ok(cold_start::check(archiver, group, &upload, starts).await);
     }

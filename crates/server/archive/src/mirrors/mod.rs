@@ -180,7 +180,12 @@ impl Mirrors {
     pub fn new(stores: usize) -> Self {
         let store = |number| Mirror { number, ..Mirror::default() };
         let stores = (0..stores as u32).map(store).collect();
-        Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default(), upload_skew: Duration::ZERO }
+        Self {
+            stores,
+            preferred: AtomicUsize::new(0),
+            suspects: Mutex::default(),
+            upload_skew: Duration::ZERO,
+        }
     }
 
     /// A comparison waits so long for a file that only a new store has, before it takes that for the sign of a fork.

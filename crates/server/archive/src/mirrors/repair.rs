@@ -210,10 +210,7 @@ impl Mirrors {
     }
 
     /// What each store has of a file, or what is wrong with it there. It fails if a store cannot tell.
-    pub(super) async fn copies<'a, T, F>(
-        &'a self,
-        read: impl Fn(&'a Archive) -> F,
-    ) -> Result<Vec<Result<T>>>
+    pub(super) async fn copies<'a, T, F>(&'a self, read: impl Fn(&'a Archive) -> F) -> Result<Vec<Result<T>>>
     where
         F: Future<Output = Result<T>>,
     {
