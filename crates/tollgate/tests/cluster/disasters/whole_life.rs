@@ -5,6 +5,7 @@ use std::fs;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tollgate_archive::names;
 use tollgate_client::{FoundPayment, feed::FeedCursor};
 use tollgate_payment::{Appointment, Draft, Expiry, Input, Issuer, Placement, SignedPayment};
@@ -24,19 +25,31 @@ struct Life {
     stores: [PathBuf; 2],
     /// The unspent coin of each chain of payments.
     coins: Vec<Input>,
+    expected: Expected,
+    /// That of the clusters which are restored.
+    spec: Spec,
+    /// Each has stores of its own, so it is checked while life goes on.
+    drills: JoinSet<()>,
+}
+
+#[derive(Clone)]
+struct Expected {
     acked: Vec<SignedPayment>,
     /// All that has been minted.
     money: u128,
-    /// That of the clusters which are restored.
-    spec: Spec,
+    issuer: SecretKey,
 }
 
 #[tokio::test]
 async fn each_store_alone_restores_every_ack_all_through_a_ledgers_life() {
+    LocalSet::new().run_until(Box::pin(live())).await;
+}
+
+async fn live() {
     let cluster = TestCluster::start_as(spec(3)).await;
     let (stores, coins) = (cluster.local.archive_dirs(), cluster.coins(CHAINS).await);
-    let mut life =
-        Life { cluster, stores, coins, acked: Vec::new(), money: 10 * CHAINS as u128, spec: spec(1) };
+    let expected = Expected { acked: Vec::new(), money: 10 * CHAINS as u128, issuer: cluster.issuer.clone() };
+    let mut life = Life { cluster, stores, coins, expected, spec: spec(1), drills: JoinSet::new() };
 
     life.step("upgrade", Life::upgrade).await;
     life.step("rotate", Life::rotate).await;
@@ -52,7 +65,8 @@ async fn each_store_alone_restores_every_ack_all_through_a_ledgers_life() {
     life.step("restore, and replace a store", async |it| it.replace_store(0).await).await;
     life.restore().await;
     life.step("restore again, and export", async |it| it.run("export --once").await).await;
-    life.check(&life.cluster).await;
+    life.expected.check(&life.cluster).await;
+    life.drills.join_all().await;
 }
 
 impl Life {
@@ -80,13 +94,18 @@ impl Life {
             is_over.set(true);
         };
         self.coins = tokio::join!(load, Box::pin(step)).0;
-        self.acked.extend(acked.take());
+        self.expected.acked.extend(acked.take());
 
         let present = present(&client).await;
-        join_all(self.stores.iter().map(|store| self.drill(store, present))).await;
+        for local in join_all(self.stores.iter().map(|store| self.drill(store, present))).await {
+            let expected = self.expected.clone();
+            self.drills.spawn_local(async move {
+                expected.check(&start(local, &expected.issuer, &new_key()).await).await
+            });
+        }
     }
 
-    async fn drill(&self, store: &Path, present: u64) {
+    async fn drill(&self, store: &Path, present: u64) -> LocalCluster {
         let source = Source::open(vec![Store::directory(store).unwrap()], None).await.unwrap();
         eventually("the uploads", async || {
             (source.lowest_watermark().await.unwrap() >= present).then_some(())
@@ -96,35 +115,7 @@ impl Life {
         self.run(&format!("audit --offline {only}")).await;
         let spec = self.spec.clone();
         let found = move || Plan::make(&folder, &format!("--drill {only}")).found(spec, &[]).unwrap();
-        let local = tokio::task::spawn_blocking(found).await.unwrap();
-        self.check(&start(local, &self.cluster.issuer, &self.cluster.alice).await).await;
-    }
-
-    async fn check(&self, restored: &TestCluster) {
-        let client = restored.via(0);
-        for some in self.acked.chunks(64) {
-            for (acked, found) in
-                some.iter().zip(join_all(some.iter().map(|it| client.payment(it.id()))).await)
-            {
-                assert!(
-                    matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if **signed == *acked),
-                    "{found:?}"
-                );
-            }
-        }
-        let (mut reader, present, mut fed) =
-            (restored.reader(FeedCursor::default()), present(client).await, 0);
-        while reader.complete_until() < present {
-            fed +=
-                tokio::time::timeout(PATIENCE, reader.next()).await.expect("the feed goes on").unwrap().len();
-        }
-        assert_eq!(fed, CHAINS + self.acked.len());
-        assert_eq!(restored.audit().await.unspent, self.money);
-        let issuers = eventually("the issuers", async || restored.admin(0).issuers().await.ok()).await;
-        assert_eq!(
-            Appointment::latest(&restored.ledger, &issuers.rotations).issuer,
-            self.cluster.issuer.public()
-        );
+        spawn_blocking(found).await.unwrap()
     }
 
     async fn run(&self, words: &str) {
@@ -144,6 +135,7 @@ impl Life {
 
     async fn rotate(&mut self) {
         let old = std::mem::replace(&mut self.cluster.issuer, new_key());
+        self.expected.issuer = self.cluster.issuer.clone();
         let rotation =
             rotation(self.cluster.ledger, 1, &Issuer::from(&old), &Issuer::from(&self.cluster.issuer));
         eventually("the rotation", async || self.cluster.admin(0).rotate(&rotation).await.ok()).await;
@@ -159,8 +151,8 @@ impl Life {
         };
         let mint = eventually("a mint before its expiry", short_lived).await;
         cluster.move_horizons_past(mint.id().expiry()).await;
-        self.acked.push(mint);
-        self.money += 1;
+        self.expected.acked.push(mint);
+        self.expected.money += 1;
     }
 
     async fn move_archive(&mut self) {
@@ -182,14 +174,11 @@ impl Life {
         let new = store.with_extension("new");
         for epoch in fs::read_dir(other.join(names::EPOCHS)).unwrap().map(Result::unwrap) {
             let folder = new.join(names::EPOCHS).join(epoch.file_name());
-            fs::create_dir_all(&folder).unwrap();
-            ["epoch.json", "notes"]
-                .map(|it| epoch.path().join(it))
-                .iter()
-                .filter(|it| it.exists())
-                .for_each(|it| copy(it, &folder));
+            eventually("the notes", async || epoch.path().join("notes").exists().then_some(())).await;
+            copy(&epoch.path().join("notes"), &folder.join("notes"));
+            fs::copy(epoch.path().join("epoch.json"), folder.join("epoch.json")).unwrap();
         }
-        copy(&other.join(names::MANIFEST), &new);
+        fs::copy(other.join(names::MANIFEST), new.join(names::MANIFEST)).unwrap();
         // A write that is under way may create the lost store's folder again.
         while fs::rename(&new, store).is_err() {
             fs::rename(store, store.with_extension(format!("lost-{}", rand::random::<u32>()))).unwrap();
@@ -229,6 +218,32 @@ impl Life {
         self.cluster.local.cut_power();
         let new = start(local, &self.cluster.issuer, &self.cluster.alice).await;
         std::mem::replace(&mut self.cluster, new)
+    }
+}
+
+impl Expected {
+    async fn check(&self, restored: &TestCluster) {
+        let client = restored.via(0);
+        for some in self.acked.chunks(64) {
+            for (acked, found) in
+                some.iter().zip(join_all(some.iter().map(|it| client.payment(it.id()))).await)
+            {
+                assert!(
+                    matches!(&found, Ok(FoundPayment::Accepted { signed, .. }) if **signed == *acked),
+                    "{found:?}"
+                );
+            }
+        }
+        let (mut reader, present, mut fed) =
+            (restored.reader(FeedCursor::default()), present(client).await, 0);
+        while reader.complete_until() < present {
+            fed +=
+                tokio::time::timeout(PATIENCE, reader.next()).await.expect("the feed goes on").unwrap().len();
+        }
+        assert_eq!(fed, CHAINS + self.acked.len());
+        assert_eq!(restored.audit().await.unspent, self.money);
+        let issuers = eventually("the issuers", async || restored.admin(0).issuers().await.ok()).await;
+        assert_eq!(Appointment::latest(&restored.ledger, &issuers.rotations).issuer, self.issuer.public());
     }
 }
 
