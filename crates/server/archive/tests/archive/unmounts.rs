@@ -13,8 +13,8 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-/// More file operations than any of these calls takes.
-const STEPS: usize = 40;
+/// More polls than any of these calls takes. On a crowded machine, one file operation may take several.
+const STEPS: usize = 400;
 
 /// Runs `test` for each step at which the directory may go, and each at which it may come back.
 fn for_each_outage(test: impl AsyncFn(&Unmount)) {
