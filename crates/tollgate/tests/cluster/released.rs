@@ -280,7 +280,7 @@ async fn what_the_format_before_has_stored_opens_in_place() {
 
 async fn open_in_place(format: u16) {
     let mut old = Released::unpack(&format!("format-{format}")).await;
-    succeed(&mut old.command("move-archive --archive archive --archive archive-mirror"));
+    succeed(&mut old.command("move-archive --archive archive --archive archive-mirror --give-up-old-stores"));
     for number in 1..=3 {
         succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
     }

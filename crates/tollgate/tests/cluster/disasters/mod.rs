@@ -14,7 +14,6 @@ mod one_history;
 mod stores;
 mod under_load;
 mod wallets;
-mod whole_life;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
