@@ -119,6 +119,7 @@
 - [One turn of a lane for each round of packets](rounds.md)
 - [Routing requests to their homes](routing.md)
 - [Salvage and the follower](salvage.md)
+- [Looking elsewhere for three mistakes of the backups](same-mistakes-in-backups.md)
 - [When a replica may say that it is current](saying-current.md)
 - [Scattered expiries](scattered-expiries.md)
 - [A new leader seals from what it read as a candidate](sealing-from-a-reading.md)

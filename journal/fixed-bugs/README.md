@@ -15,6 +15,7 @@
 - [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
 - [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
+- [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
 - [A payer's backup paid a request again](backup-paid-a-request-again.md)
 - [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
@@ -30,6 +31,7 @@
 - [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
 - [Each query of a coin scanned all of its shard's claims](coin-reads-scan-claims.md)
+- [After a power cut, each shard read every stream for itself](cold-start-reads-too-much.md)
 - [After the witnesses restarted, a node's shards waited for each other's reads](cold-start-waited-for-itself.md)
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](complete-copies.md)
@@ -41,6 +43,7 @@
 - [Nodes that were cut off during a move of the archive dropped payments into the old stores](cut-off-during-a-move.md)
 - [Behind nginx, a statement that was cut short looked whole](cut-statement-looks-whole.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
+- [A segment that was damaged in the one store that it had reached stopped its shard's uploads](damage-cuts-an-upload-short.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
 - [If the index's machine died amid a `COPY`, no index could use that database](dead-index-holds-locks.md)
@@ -123,6 +126,7 @@
 - [Just after a rotation, a command was told the old issuer, and the guide's test failed now and then](issuer-just-after-a-rotation.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
+- [Damage to `archive-checked` went unnoticed if it left the file well formed](known-stores-without-a-checksum.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
 - [The last working admin's token could be revoked](last-admin.md)
 - [Nothing notices if every store loses the last second's marks](last-marks-lost-everywhere.md)
@@ -158,9 +162,11 @@
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
+- [`move-archive` passed an incomplete copy, and old stores that it had not told](move-takes-an-incomplete-copy.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
+- [Under load, a sound replacement store was called a fork](new-store-is-called-a-fork.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
@@ -204,6 +210,7 @@
 - [A wallet took a payment for its own, if the reference was the payer's key](payment-that-looks-like-a-receipt.md)
 - [After its machine slept, a client's payments expired](payments-expire-after-a-sleep.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
+- [After a start from a backup, a restore dropped acks and said that none was missing](plan-believes-a-backup.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
 - [The index could send webhooks' secrets to PostgreSQL in the clear](postgres-in-the-clear.md)
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
@@ -249,9 +256,11 @@
 - [After a move of the archive, a restore read the abandoned stores](restore-from-abandoned-stores.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
+- [The stores that a restore had left behind could found a second cluster](restore-leaves-old-stores-open.md)
 - [A restore without the last rotation's file let the replaced issuer mint](restore-misses-the-last-rotation.md)
 - [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
 - [A restore refused a sound store that was only behind](restore-refuses-a-store-that-is-behind.md)
+- [A restore relied on sealed files that were zeroed in every store](restore-relies-on-zeroed-files.md)
 - [`restore found` left out files that it could not read, and said "Restored"](restore-skips-files.md)
 - [A restore took any key for the founding issuer](restore-takes-any-issuer.md)
 - [A restore took a passing error for a gap or for damage, and advised dropping payments](restore-takes-outages-for-loss.md)
@@ -297,6 +306,7 @@
 - [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
+- [One slow store stopped all archiving](slow-store-stops-archiving.md)
 - [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)
 - [A flood of small HTTP batches was not recognised as a flood](small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](snapshot-floods-a-slow-link.md)
@@ -307,6 +317,7 @@
 - [A snapshot began again and again if a disk took over 5 s for one piece](snapshot-restarts-on-a-slow-disk.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
 - [A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream](spent-for-another-shard.md)
+- [A bit that flipped in a leader's spool was archived, and every sound copy was dropped](spool-changes-in-memory.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
@@ -322,9 +333,11 @@
 - [`--old-cluster-is-stopped` was believed while the whole cluster answered](stopped-is-believed-of-a-running-cluster.md)
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
+- [One damaged `epoch.json` stopped all archiving, and kept a new node from starting](store-that-cannot-be-opened.md)
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
+- [`feed --since 10min` left out payments after an outage](time-ago-by-the-clock.md)
 - [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
 - [A token could fill the ledger with small coins](token-fills-ledger.md)
@@ -343,6 +356,7 @@
 - [Two refunds at once exceeded their payment](two-refunds-at-once.md)
 - [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
+- [In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard](unapplied-split-casts-no-vote.md)
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
