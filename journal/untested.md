@@ -6,8 +6,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 
 | fault | more |
 | --- | --- |
-| A validator that is reverted with its memory matches a reply to a request by 20 bits of a hash. | [entry](fixed-bugs/reverted-validator.md) |
-| A leader that is reverted with its memory can repeat a read's token. | [entry](decisions/witnesses.md) |
 | With one replica, a muster after `witness abandon` asks nobody. | [entry](decisions/breaking-witnesses.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 

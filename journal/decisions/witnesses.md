@@ -89,5 +89,4 @@ In a cluster without witnesses, the simulator's fingerprint for seeds 0 to 9 is 
 
 ## What is left
 
-- A read's request has a token, which a revert with memory uses again. If the network then delivered the witnesses' and a follower's replies from before the revert, the read could be stale. Over TLS those replies belong to connections that have moved on.
 - If two rivals of one rank have each marked one witness, and the third dies or restarts, either mark may have been chosen. The group waits.

@@ -29,8 +29,8 @@ A call's number has 24 bits for its place in a table, and 40 that must differ fr
 | 20 of a counter, and 20 of the clock mixed with the request's ID | Two clones asked for a payment's status and for its coin at one instant, and drew one number. That stopped a node in seed 1000313, and could have given a wrong answer. |
 | 20 of a counter, and 20 of a hash of the clock and the whole request | Chosen. `clones_number_different_requests_about_one_payment_differently` tests it. |
 
-So a reply that is in flight across a revert still has about one chance in a million, if its counter and its place match too. A ticket could likewise be drawn twice, so it [now depends on its payment](../decisions/breaking-witnesses.md).
-Replies that name their request by its hash would end that chance, for more bytes on the wire.
+So a reply that is in flight across a revert still had about one chance in a million, if its counter and its place match too. A ticket could likewise be drawn twice, so it [now depends on its payment](../decisions/breaking-witnesses.md).
+The hash [has since grown to 44 bits](reply-matched-by-20-bits.md).
 
 ## What the Abort cost, and how we won it back
 

@@ -85,6 +85,11 @@ pub struct Validator {
 }
 
 impl Validator {
+    /// Makes the numbers of later calls depend on this random number.
+    pub fn stir(&mut self, entropy: u64) {
+        self.shard_client.stir(entropy);
+    }
+
     /// `id` is drawn at random at each start.
     pub fn new(now: Now, wall_clock: Timestamp, id: u64, map: RangeMap, tuning: ValidatorTuning) -> Self {
         let (tasks, resolving, output) = Default::default();

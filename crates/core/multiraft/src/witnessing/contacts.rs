@@ -11,11 +11,14 @@ use tollgate_witness_rules::{
 
 use super::{WitnessContact, WitnessWait};
 use crate::timeouts::{FORGET_WITNESS_AFTER, PROBE_WITNESS_EVERY, TAKE_SPARE_AFTER, WITNESS_SILENT_AFTER};
+use crate::tokens::Tokens;
 
 #[derive(Default)]
 pub(crate) struct Contacts {
     by_id: BTreeMap<WitnessId, Contact>,
-    last_token: u64,
+    tokens: Tokens,
+    /// The number of the last request.
+    last_number: u64,
     spares: StandIns,
     abandonment: Abandonment,
     /// All that the archive showed when a rebuild was ordered.
@@ -67,8 +70,11 @@ impl Contact {
 
 impl Contacts {
     pub fn token(&mut self) -> u64 {
-        self.last_token += 1;
-        self.last_token
+        self.tokens.draw()
+    }
+
+    pub fn stir(&mut self, entropy: u64) {
+        self.tokens.stir(entropy);
     }
 
     pub fn ask(&mut self, now: Now, witness: WitnessId, slot: Slot) {
@@ -96,7 +102,7 @@ impl Contacts {
             self.abandonment = Abandonment::default();
         }
         if let Some(contact) = self.by_id.get_mut(&from.id)
-            && (contact.answered + 1..=self.last_token).contains(&number)
+            && (contact.answered + 1..=self.last_number).contains(&number)
         {
             let took = now.saturating_sub(contact.unanswered_since.unwrap_or(now));
             if took < TAKE_SPARE_AFTER {
@@ -108,7 +114,8 @@ impl Contacts {
     }
 
     pub fn take_batches(&mut self) -> impl Iterator<Item = (WitnessId, u64, Vec<Slot>)> {
-        let number = self.token();
+        self.last_number += 1;
+        let number = self.last_number;
         self.by_id.iter_mut().filter_map(move |(&id, contact)| Some((id, number, contact.batch.take()?)))
     }
 

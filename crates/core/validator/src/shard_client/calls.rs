@@ -7,6 +7,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
+use hashbrown::HashMap;
 use slab::Slab;
 use tollgate_ledger::{Op, ShardRequest, Waiting, Write, prefetch};
 use tollgate_probe::{Bug, planted};
@@ -16,21 +17,21 @@ use tollgate_topology::{Now, Timestamp};
 use super::batches::{Batches, Destination, Spot};
 use super::shrink_after_burst;
 
-/// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
-/// that reuse one index.
-const PLACE_BITS: u32 = 24;
-/// Between them lies a hash of the clock and the whole request. A machine that is reverted or cloned with its memory repeats
-/// its counter, and would otherwise take the replies to requests that it has forgotten for those to its new ones.
-const NOISE_BITS: u32 = 20;
+/// The high bits of a call's number are a counter, and the low bits a hash of the whole request, the clock and the kernel's
+/// randomness. A machine that is reverted or cloned with its memory repeats its counter, and would otherwise take the replies to
+/// requests that it has forgotten for those to its new ones.
+const HASH_BITS: u32 = 44;
 
 pub(super) struct Calls<T> {
     open: Slab<OpenCall<T>>,
+    /// Each open call's index in that slab, by its number.
+    places: HashMap<u64, usize, FixedState>,
     pub singles: Slab<SingleCall<T>>,
     issued: u64,
+    pub entropy: u64,
 }
 
 struct OpenCall<T> {
-    number: u64,
     purpose: T,
     standing: Standing,
 }
@@ -143,29 +144,30 @@ impl<T> SingleCall<T> {
 
 impl<T: Copy> Calls<T> {
     pub fn new() -> Self {
-        Self { open: Slab::new(), singles: Slab::new(), issued: 0 }
+        Self { open: Slab::new(), places: HashMap::default(), singles: Slab::new(), issued: 0, entropy: 0 }
     }
 
     /// The number that the next call must have.
     #[inline]
     pub fn next_number(&self, now: Now, op: &Op) -> u64 {
-        let place = self.open.vacant_key() as u64;
-        assert!(place < 1 << PLACE_BITS, "too many calls are outstanding");
-        let hash = FixedState::default().hash_one((now, op));
-        let noise = if planted(Bug::CountCalls) { 0 } else { hash % (1 << NOISE_BITS) };
-        ((self.issued + 1) << NOISE_BITS | noise) << PLACE_BITS | place
+        let hash = FixedState::default().hash_one((self.entropy, now, op));
+        let hash = if planted(Bug::CountCalls) { 0 } else { hash % (1 << HASH_BITS) };
+        // A call may stay open while the counter goes round.
+        let mut numbers = (self.issued + 1..).map(|count| count << HASH_BITS | hash);
+        numbers.find(|number| !self.places.contains_key(number)).expect("few open calls share a hash")
     }
 
     #[inline]
     pub fn add(&mut self, number: u64, purpose: T, standing: Standing) {
         self.issued += 1;
-        assert_eq!(self.open.insert(OpenCall { number, purpose, standing }), place_of(number));
+        self.places.insert(number, self.open.insert(OpenCall { purpose, standing }));
     }
 
     /// The call must be open. A call in a batch must also [leave](BatchedCall::leave) it.
     #[inline]
     pub fn remove(&mut self, number: u64) -> T {
-        let OpenCall { purpose, standing, .. } = self.open.remove(place_of(number));
+        let place = self.places.remove(&number).expect("the call is open");
+        let OpenCall { purpose, standing } = self.open.remove(place);
         if let Standing::Single(index) = standing {
             self.singles.remove(index);
         }
@@ -174,17 +176,17 @@ impl<T: Copy> Calls<T> {
 
     #[inline]
     pub fn prefetch(&self, number: u64) {
-        self.open.get(place_of(number)).into_iter().for_each(prefetch);
+        self.places.get(&number).into_iter().for_each(|&place| prefetch(&self.open[place]));
     }
 
     #[inline]
     pub fn purpose(&self, number: u64) -> Option<&T> {
-        self.open.get(place_of(number)).filter(|it| it.number == number).map(|it| &it.purpose)
+        Some(&self.open[*self.places.get(&number)?].purpose)
     }
 
     #[inline]
     pub fn standing(&mut self, number: u64) -> Option<&mut Standing> {
-        self.open.get_mut(place_of(number)).filter(|it| it.number == number).map(|it| &mut it.standing)
+        Some(&mut self.open[*self.places.get(&number)?].standing)
     }
 
     /// Each call's purpose, with a prefix of the shard that it is for.
@@ -197,7 +199,7 @@ impl<T: Copy> Calls<T> {
 
     /// The call's index among the singles, if it is open.
     pub fn single_out(&mut self, number: u64, batches: &mut Batches) -> Option<usize> {
-        let call = self.open.get_mut(place_of(number)).filter(|it| it.number == number)?;
+        let call = &mut self.open[*self.places.get(&number)?];
         let batched = match call.standing {
             Standing::InBatch(batched) => batched,
             Standing::Single(index) => return Some(index),
@@ -223,10 +225,7 @@ impl<T: Copy> Calls<T> {
 
     pub fn shrink(&mut self) {
         shrink_after_burst(&mut self.open);
+        self.places.shrink_to(2 * self.open.capacity());
         shrink_after_burst(&mut self.singles);
     }
-}
-
-fn place_of(number: u64) -> usize {
-    (number & ((1 << PLACE_BITS) - 1)) as usize
 }

@@ -94,6 +94,10 @@ impl<T: Copy> ShardClient<T> {
         }
     }
 
+    pub fn stir(&mut self, entropy: u64) {
+        self.calls.entropy = entropy;
+    }
+
     pub fn map(&self) -> &RangeMap {
         &self.map
     }

@@ -337,6 +337,17 @@ fn clones_number_different_requests_about_one_payment_differently() {
     assert_eq!(numbers.len(), 7);
 }
 
+/// Each request stands for another life of one reverted validator, so this tries two billion pairs of a request and a stale reply.
+#[test]
+fn no_two_lives_of_a_validator_give_their_first_calls_one_number() {
+    let number = |life: u16| {
+        let mut payment = PaymentId([0; 32]);
+        payment.0[8..10].copy_from_slice(&life.to_le_bytes());
+        to_one_shard().0.ask(Now::ZERO, &call(Op::Read(Read::Status(payment))))
+    };
+    assert_eq!(BTreeSet::from_iter((0..=u16::MAX).map(number)).len(), 1 << 16);
+}
+
 /// Everything that a client says and admits during a random run. If it `singles_out`, no call stays in its batch beyond its turn.
 fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
     let ((mut client, _), mut random) = (to_one_shard(), StdRng::seed_from_u64(seed));

@@ -261,6 +261,7 @@ impl<'a> LaneRunner<'a> {
     fn poll(&mut self) {
         let now = self.shared.started.elapsed();
         self.lane.set_wall_clock(process::wall_clock());
+        self.lane.stir(super::entropy::entropy());
         self.lane.poll(now, &mut self.output);
         if let Some(Superseded { group, reported_by }) = self.output.superseded {
             let reported_by = tollgate_operator::names(self.lane.view(), [reported_by].into_iter());

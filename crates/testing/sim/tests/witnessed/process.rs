@@ -33,6 +33,8 @@ pub enum Input {
     Work(DiskQueue),
     /// Its clock has run on while it stood still.
     Wake(Duration),
+    /// Its kernel has given it a new random number. Unless a script says so, a reverted process draws the same ones again.
+    Stir(u64),
     Write(GroupId, String),
     Read(GroupId, usize),
     WordsPerPiece(usize),
@@ -114,6 +116,7 @@ impl Process {
             Input::Hang(hangs) => self.hangs = hangs,
             Input::Work(queue) => (0..100).for_each(|_| self.work(queue)),
             Input::Wake(after) => self.now += after,
+            Input::Stir(entropy) => self.host.stir(entropy),
             Input::Step => return self.step(),
         }
         Vec::new()

@@ -62,6 +62,29 @@ fn a_reverted_leader_counts_no_reply_to_its_lost_entry() {
 }
 
 #[test]
+fn a_reverted_leader_confirms_no_read_by_the_replies_to_one_that_it_has_forgotten() {
+    let mut cluster = Cluster::form();
+    let (old, mut replies) = (cluster.memory('a'), Vec::new());
+    cluster.read('a', SHARD);
+    cluster.until(|cluster| {
+        replies.extend(cluster.in_flight.iter().filter(|it| it.1 == 'a').cloned());
+        cluster.at('a').host.machine(SHARD).unwrap().answered_reads == 1
+    });
+    cluster.only("bc123", "123");
+    cluster.commit("x");
+
+    cluster.revert('a', old);
+    cluster.at('a').take(Input::Stir(1 << 40));
+    cluster.links = Some("bc123".chars().map(|from| (from, 'a')).collect());
+    cluster.in_flight.clear();
+    cluster.read('a', SHARD);
+    cluster.step();
+    cluster.in_flight = replies;
+    cluster.run(0.05);
+    assert_eq!(cluster.at('a').host.machine(SHARD).unwrap().answered_reads, 0);
+}
+
+#[test]
 fn a_follower_does_not_build_on_an_entry_that_its_leader_has_forgotten() {
     withstands("abc123", || {
         let mut cluster = Cluster::form();
