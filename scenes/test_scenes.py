@@ -30,11 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-def test_two_clocks_expire_early():
-    with known_bug("two-clocks-expire-early", SHOWN):
-        play("two_of_six_clocks")
-
-
 @pytest.mark.parametrize("scene", ["removed_node witness", "removed_node token", "removed_node ready"])
 def test_removed_node_is_let_in(scene):
     with known_bug("removed-node-is-let-in", SHOWN):
@@ -71,11 +66,6 @@ def test_rebuild_amid_a_move():
 def test_newest_disks_after_a_backup():
     with known_bug("newest-disks-after-a-backup", SHOWN):
         play("newest_disks_after_a_backup")
-
-
-def test_two_slow_clocks_refuse():
-    with known_bug("two-slow-clocks-refuse", SHOWN):
-        play("slow_clocks_refuse")
 
 
 def test_node_with_a_bad_link_keeps_leading():

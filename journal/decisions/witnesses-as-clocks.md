@@ -31,10 +31,10 @@ The scenario `clock-jump` shifts only the nodes' clocks. It allowed ledger time 
 Ledger time cannot go back, so a wrong step forward would expire new payments until true time had caught up.
 
 1. **It follows the median.** Every message from a replica or a witness carries its sender's wall clock. The leader takes the latest time that a
-   majority of the voters' clocks have reached, so a minority of wrong clocks cannot take it ahead. It goes at most 10 s past the median of the voters and witnesses together.
+   majority of the voters' clocks have reached, and half of the voters' and witnesses' together, so a minority of wrong clocks cannot take it ahead. It goes at most 10 s past the median of the voters and witnesses together.
 2. **It runs at most ten times as fast as real time,** by the leader's monotonic clock. If every clock jumps a year ahead, a shard gains
    nine seconds a second, and an alarm rises. Only a new ledger's first time is taken without this limit.
-3. **Between clocks that disagree, it runs on** by the leader's monotonic clock. With a voter silent, a clock that falls behind does not stop it. If most clocks
+3. **Between clocks that disagree, it runs on** by the leader's monotonic clock. With a voter silent, a clock that falls behind does not stop it. Nor do two, if the witnesses side with the third. If most clocks
    jump over a minute ahead, it does not follow while two stay within 30 s of it, even if those then fall silent for up to an hour. Nor does it follow for ten minutes after
    the leader has seen its own clock jump. After an outage no two clocks agree with it, and it catches up.
 4. **A ledger time that lags refuses nothing.** After a week switched off, a cluster serves at once and catches up in 19 hours.

@@ -74,6 +74,11 @@ impl WallClocks {
 
         let heard = in_order(machines().filter_map(|machine| self.reading(now, machine)));
         let of_cluster = heard.get(heard.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        // While most of all the clocks are right, any half of them has a right one, whichever are silent.
+        let half = machines().count().div_ceil(2);
+        let reached_by_half = heard.iter().rev().nth(half - 1).copied().unwrap_or_default();
+        // Slow voters do not stop ledger time if the witnesses side with another voter.
+        let vouched = readings().max().unwrap_or_default().min(of_cluster);
 
         // One clock at ledger time may have stood still in an outage, so it takes two to show that the others have jumped.
         let is_not_behind = |&time: &Timestamp| time + CLOCK_AGREEMENT >= ledger_time;
@@ -83,8 +88,8 @@ impl WallClocks {
         let slowest = remembered.get(1).copied().into_iter().chain(steady.filter(is_not_behind)).min();
         VoterClocks {
             slowest: slowest.unwrap_or_default(),
-            earliest: earliest.unwrap_or_default().min(of_cluster + CLOCK_TOLERANCE),
-            latest: latest.unwrap_or(self.own),
+            earliest: earliest.unwrap_or_default().min(reached_by_half).min(of_cluster + CLOCK_TOLERANCE),
+            latest: latest.unwrap_or(self.own).max(vouched),
             of_cluster,
             fastest: heard.last().copied().unwrap_or(self.own),
         }
@@ -145,6 +150,18 @@ mod tests {
         witnesses.iter().for_each(|&it| clocks.hear(Now::ZERO, Machine::Witness(it), right));
         let read = clocks.of_shard(Now::ZERO, (&Membership::founding((0..3).map(NodeId)), &witnesses), right);
         assert_eq!(read.earliest, right + CLOCK_TOLERANCE);
+    }
+
+    #[test]
+    fn two_clocks_of_six_are_not_followed_whichever_others_are_silent() {
+        let (right, wrong, witnesses) = (Timestamp(1 << 50), Timestamp(1 << 51), [1, 2, 3].map(WitnessId));
+        let members = Membership::founding((0..3).map(NodeId));
+        let mut clocks = WallClocks::new(NodeId(0), wrong);
+        clocks.hear(Now::ZERO, Machine::Node(NodeId(1)), wrong);
+        for witness in witnesses {
+            clocks.hear(Now::ZERO, Machine::Witness(witness), right);
+            assert_eq!(clocks.of_shard(Now::ZERO, (&members, &witnesses), right).earliest, right);
+        }
     }
 
     #[test]

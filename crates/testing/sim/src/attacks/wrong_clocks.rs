@@ -110,3 +110,41 @@ fn clocks_that_are_all_seen_to_jump_ahead_are_not_followed_for_minutes() {
     script.wait(Duration::from_secs(200));
     assert!(lead_s(&script).abs() < 15, "ledger time is ahead by {} s", lead_s(&script));
 }
+
+/// Plays `check` after the clocks of each two of three nodes have stepped. All witnesses' are right.
+fn with_two_wrong_clocks(error_s: i64, check: impl Fn(&mut AttackScript)) {
+    for wrong in [[0, 1], [0, 2], [1, 2]] {
+        let mut world = World::new(0, |rng| three_zones(rng, 3));
+        let mut script = AttackScript::set(&mut world);
+        script.world.clients.paused = true;
+        script.wait_for("a ledger time", |script| script.world.time_checker.is_time_set());
+        set_witnesses_right(&mut script);
+        wrong.iter().for_each(|&server| script.world.servers[server].clock_error.jump_s = error_s);
+        script.wait(Duration::from_secs(30));
+        let (now, [voter, ..]) = (script.world.true_time(), script.members::<3>());
+        script.world.workload.set_time(now, None);
+        script.pay(voter);
+        check(&mut script);
+    }
+}
+
+#[test]
+fn two_clocks_of_six_do_not_take_ledger_time_ahead() {
+    for error_s in [3, 20, HOUR_S] {
+        with_two_wrong_clocks(error_s, |script| {
+            let now = script.world.true_time();
+            assert!(
+                script.world.time_checker.ledger_times().all(|it| it <= now),
+                "{} s ahead",
+                lead_s(script)
+            );
+        });
+    }
+}
+
+#[test]
+fn two_slow_clocks_of_six_neither_refuse_payments_nor_stop_ledger_time() {
+    with_two_wrong_clocks(-365 * 24 * HOUR_S, |script| {
+        assert!(lead_s(script).abs() <= 1, "ledger time is ahead by {} s", lead_s(script));
+    });
+}
