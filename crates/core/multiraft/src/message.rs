@@ -10,6 +10,7 @@ use tollgate_witness_rules::WitnessId;
 
 use crate::disk::{Cursor, Piece, Position};
 use crate::hashes::HashedPosition;
+use crate::lineage::HistoryEnd;
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
@@ -58,6 +59,15 @@ pub(crate) enum MessageBody {
     MembershipQuery,
     /// The reply. It is empty if the node knows none.
     MembershipHint(Membership),
+    /// A replica that has only heard of its removal asks whether the group has all that it has applied. Since format 26.
+    HistoryQuery {
+        removed: ReplicaId,
+        end: HistoryEnd,
+    },
+    HistoryReply {
+        end: HistoryEnd,
+        is_lacked: bool,
+    },
 }
 
 /// From one replica to another, between one start of each of their nodes.

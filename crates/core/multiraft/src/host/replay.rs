@@ -9,7 +9,6 @@ use tollgate_topology::{GroupId, Now};
 use crate::StateMachine;
 use crate::disk::{Corrupt, Disk};
 use crate::hashes::Stamp;
-use crate::piece_chain::contents_of;
 use crate::replica::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
@@ -35,7 +34,7 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
     pub fn run(&mut self) -> Result<(), Corrupt> {
         assert!(!std::mem::replace(&mut self.has_run, true), "a state is restored once");
         let Self { group, now, committed, ref disk, ref mut state, .. } = *self;
-        disk.load_checkpoint(group, &mut |piece| state.machine.restore_piece(contents_of(piece)))?;
+        disk.load_checkpoint(group, &mut |piece| state.load_piece(piece))?;
         while state.applied.index < committed {
             for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
                 if !Stamp::strip(&entry).is_empty() {

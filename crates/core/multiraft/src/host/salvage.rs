@@ -14,7 +14,6 @@ use super::replay::REPLAY_BYTES;
 use crate::StateMachine;
 use crate::disk::{Author, Authors, Corrupt, Disk, Roster, StoredGroup};
 use crate::hashes::Stamp;
-use crate::piece_chain::contents_of;
 use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica, changed};
 
 /// Each group's marks of the highest precedence, from a quorum of retired witnesses.
@@ -112,8 +111,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
             Some(header) => {
                 let mut state =
                     AppliedState::restored((self.new_machine)(header.range), header, self.new_author());
-                self.disk
-                    .load_checkpoint(group, &mut |piece| state.machine.restore_piece(contents_of(piece)))?;
+                self.disk.load_checkpoint(group, &mut |piece| state.load_piece(piece))?;
                 state
             }
             None => first_state.expect("it has one or the other"),

@@ -10,6 +10,7 @@ use super::AppliedState;
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::{AwaitedBy, HostContext};
+use crate::lineage::LINEAGE_FORMAT;
 use crate::log::RaftLog;
 use crate::piece_chain::PieceChain;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
@@ -33,6 +34,8 @@ struct Capture {
     token: u64,
     stage: CaptureStage,
     chain: PieceChain,
+    /// What goes before the machine's next piece.
+    prefix: Option<Vec<u8>>,
     /// When the next piece would be due at full speed, in case the checkpoint becomes urgent meanwhile.
     soonest: Now,
 }
@@ -109,8 +112,15 @@ impl Checkpoints {
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
         state.log_bytes = io.random.random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
         let stage = CaptureStage::Resting(io.now);
-        self.capture =
-            Some(Capture { header, token: io.token(), stage, chain: PieceChain::default(), soonest: io.now });
+        let prefix = io.format.uses(LINEAGE_FORMAT).then(|| state.lineage.to_prefix());
+        self.capture = Some(Capture {
+            header,
+            token: io.token(),
+            stage,
+            chain: PieceChain::default(),
+            prefix,
+            soonest: io.now,
+        });
     }
 
     /// A burst of writing slows every payment on a small machine. So unless it is urgent, a checkpoint is written at
@@ -139,9 +149,10 @@ impl Checkpoints {
         }
         let (group, token) = (self.group, capture.token);
         match machine.capture_piece(io.tuning.piece_bytes) {
-            Some(piece) => {
+            Some(mut piece) => {
                 capture.stage = CaptureStage::Writing(io.now + pace(piece.len(), bytes_per_s));
                 capture.soonest = io.now + pace(piece.len(), most);
+                piece.splice(..0, capture.prefix.take().unwrap_or_default());
                 let piece = Piece::State(capture.chain.append(piece));
                 io.disk.submit(DiskJob::WritePiece { group, piece, token });
             }

@@ -79,7 +79,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && self.checkpoints.finish(io, token, (state, self.raft.mut_store()), needed)
         {
             self.save(io);
-        } else if let Some((header, machine)) = self.fetcher.finish_install(token) {
+        } else if let Some((header, machine, lineage)) = self.fetcher.finish_install(token) {
             reached(if self.state().is_some() {
                 "snapshot: replaced a state"
             } else {
@@ -87,7 +87,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             });
             tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
             let state = AppliedState::restored(machine, &header, io.new_author());
-            self.reset_to(io, state, Some(header));
+            self.reset_to(io, AppliedState { lineage, ..state }, Some(header));
         }
     }
 
@@ -189,10 +189,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Installs a complete snapshot, if it is still needed.
-    pub fn finish_fetch(&mut self, io: &HostContext<D>) {
+    pub fn finish_fetch(&mut self, io: &mut HostContext<D>) {
         let Some(header) = self.fetcher.complete().cloned() else { return };
         if !self.needs(&header) {
             self.fetcher.abandon(io);
+        } else if self.state().is_some_and(|state| self.fetcher.lacks(state.history_end())) {
+            self.stop_for_fork(io);
         } else if !self.commit_open_split(&header) {
             self.fetcher.begin_install(&io.disk);
             self.stop_serving(io);

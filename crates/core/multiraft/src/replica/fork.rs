@@ -5,24 +5,33 @@
 //! Nor may it be overwritten, since it may have the only copy of some payments.
 //!
 //! So it takes no more part in Raft, writes no checkpoint, and is not deleted if its group removes it. The node's other
-//! replicas go on.
+//! replicas go on. A snapshot or a removal from beyond the end of its log is checked by the [lineage](crate::lineage).
 //!
 //! A later start takes part again, since this may be the true history, and the other may be gone. But it stops where another
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::Membership;
+use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
+use crate::lineage::{HistoryEnd, LINEAGE_FORMAT};
+use crate::message::MessageBody;
+use crate::timeouts::ASK_PARTNERS_EVERY;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fork {
     None,
     MetByEarlierStart,
     Stopped,
+}
+
+/// How far a replica has got in making sure that the history which has removed it has all its entries.
+pub(super) enum Deletion {
+    AskAt(Now),
+    SafeUpTo(HistoryEnd),
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -42,6 +51,42 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn is_of_another_history(&self, theirs: &Membership) -> bool {
         let own = self.membership().filter(|own| !self.is_removed() && !own.is_newer_than(theirs));
         own.is_some_and(|own| theirs.members.iter().any(|member| own.has_removed(member.id)))
+    }
+
+    /// Whether a replica that is no longer a member holds nothing that its group lacks. If that is unknown, it asks these nodes.
+    pub fn may_be_deleted(&mut self, io: &mut HostContext<D>, members: impl Iterator<Item = NodeId>) -> bool {
+        if self.is_kept_for_fork() {
+            return false;
+        }
+        let in_doubt = self.state().filter(|it| !it.membership.has_removed(self.id));
+        let Some(end) = in_doubt.filter(|_| io.format.uses(LINEAGE_FORMAT)).map(|it| it.history_end()) else {
+            return true;
+        };
+        match self.deletion {
+            Deletion::SafeUpTo(safe) if safe == end => return true,
+            Deletion::AskAt(due) if io.now < due => return false,
+            _ => self.deletion = Deletion::AskAt(io.now + ASK_PARTNERS_EVERY),
+        }
+        members.for_each(|to| io.send(to, self.group, MessageBody::HistoryQuery { removed: self.id, end }));
+        false
+    }
+
+    /// Whether this history lacks that entry. `None` unless it has removed that replica.
+    pub fn lacks(&self, removed: ReplicaId, end: HistoryEnd) -> Option<bool> {
+        let state = self.state().filter(|it| it.membership.has_removed(removed))?;
+        Some(state.lineage.lacks((state.applied, state.hash), end))
+    }
+
+    pub fn take_history_reply(&mut self, io: &mut HostContext<D>, end: HistoryEnd, is_lacked: bool) {
+        if self.state().is_none_or(|state| state.history_end() != end) || self.fetcher.is_installing() {
+            return;
+        }
+        if is_lacked {
+            self.lifecycle.transition(|it| it.reinstate());
+            self.stop_for_fork(io);
+        } else {
+            self.deletion = Deletion::SafeUpTo(end);
+        }
     }
 
     pub fn stop_for_fork(&mut self, io: &mut HostContext<D>) {

@@ -64,6 +64,11 @@ impl<M: StateMachine> Lifecycle<M> {
         }
     }
 
+    /// Takes back a removal that has turned out to be of another history.
+    pub fn reinstate(self) -> Self {
+        if let Self::Removed { state: Some(state), .. } = self { Self::Following(state) } else { self }
+    }
+
     pub fn state(&self) -> Option<&AppliedState<M>> {
         match self {
             Self::Uninitialized => None,

@@ -18,6 +18,7 @@ use super::checkpoint::pace;
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, Piece};
 use crate::io::HostContext;
+use crate::lineage::{HistoryEnd, Lineage};
 use crate::piece_chain::{PieceChain, contents_of};
 use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
@@ -48,6 +49,7 @@ struct Fetch<M> {
     sender: ReplicaId,
     header: CheckpointHeader,
     machine: M,
+    lineage: Lineage,
     chain: PieceChain,
     /// Its rows are stored under this author, so they count for no state but the one that it brings.
     author: Author,
@@ -100,6 +102,7 @@ impl<M> Fetch<M> {
             sender,
             header,
             machine,
+            lineage: Lineage::default(),
             chain: PieceChain::default(),
             author,
             token,
@@ -329,7 +332,7 @@ impl<M: StateMachine> Fetcher<M> {
                 reached("snapshot: a piece was of another checkpoint");
                 return self.abandon(io);
             }
-            fetch.machine.restore_piece(contents_of(state));
+            fetch.machine.restore_piece(fetch.lineage.take_from(contents_of(state)));
         }
         io.snapshot_room = io.snapshot_room.and(Some(room));
         fetch.is_out_of_room = false;
@@ -363,6 +366,11 @@ impl<M: StateMachine> Fetcher<M> {
         self.fetch.as_ref().filter(|it| it.is_complete() && !it.is_installing).map(|fetch| &fetch.header)
     }
 
+    /// Whether the snapshot is known to be of a history without that entry.
+    pub(super) fn lacks(&self, end: HistoryEnd) -> bool {
+        self.fetch.as_ref().is_some_and(|it| it.lineage.lacks((it.header.position, it.header.hash), end))
+    }
+
     /// Has the disk put the complete snapshot in place of the old checkpoint.
     pub(super) fn begin_install(&mut self, disk: &impl Disk) {
         let fetch = self.fetch.as_mut().expect("it is complete");
@@ -371,10 +379,10 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     /// `None` if the token is not that of its fetch.
-    pub(super) fn finish_install(&mut self, token: u64) -> Option<(CheckpointHeader, M)> {
-        let Fetch { header, machine, .. } = self.fetch.take_if(|fetch| fetch.token == token)?;
+    pub(super) fn finish_install(&mut self, token: u64) -> Option<(CheckpointHeader, M, Lineage)> {
+        let Fetch { header, machine, lineage, .. } = self.fetch.take_if(|fetch| fetch.token == token)?;
         self.was_displaced = false;
-        Some((header, machine))
+        Some((header, machine, lineage))
     }
 
     /// After a restart the sender may have another checkpoint at the same index, cut into other pieces.

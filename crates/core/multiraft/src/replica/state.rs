@@ -6,6 +6,8 @@ use tollgate_topology::{GroupId, IdRange, LogHash, Membership, Now};
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Disk, DiskJob, Entry, OpenSplit, Position, Roster};
 use crate::hashes::Stamp;
+use crate::lineage::{HistoryEnd, Lineage};
+use crate::piece_chain::contents_of;
 
 /// An entry counts as at least this much towards a checkpoint. An idle shard's entries hold only the time, but each
 /// also takes memory in the log's index and time at a restart.
@@ -20,6 +22,7 @@ pub(crate) struct AppliedState<M> {
     pub applied: Position,
     /// Of the log up to `applied`.
     pub hash: LogHash,
+    pub lineage: Lineage,
     pub open_split: Option<OpenSplit>,
     /// The range with which a restart would begin. It is wider until a split is checkpointed.
     pub restart_range: IdRange,
@@ -46,6 +49,7 @@ impl<M: StateMachine> AppliedState<M> {
             roster,
             applied,
             hash: LogHash::default(),
+            lineage: Lineage::default(),
             open_split: None,
             restart_range: range,
             restart_horizon: Expiry::ZERO,
@@ -64,6 +68,15 @@ impl<M: StateMachine> AppliedState<M> {
             header.position,
         );
         Self { hash: header.hash, open_split: header.open_split, restart_horizon: header.horizon, ..state }
+    }
+
+    /// Loads the next stored piece of the checkpoint from which it is [restored](Self::restored).
+    pub fn load_piece(&mut self, piece: &[u8]) {
+        self.machine.restore_piece(self.lineage.take_from(contents_of(piece)));
+    }
+
+    pub fn history_end(&self) -> HistoryEnd {
+        self.lineage.ending_in((self.applied, self.hash))
     }
 
     pub fn header(&self) -> CheckpointHeader {
@@ -86,7 +99,11 @@ impl<M: StateMachine> AppliedState<M> {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         let stamp = Stamp::of(entry).expect("a stored entry has a stamp");
         assert_eq!(stamp.previous, self.hash, "a log has one history");
-        (self.applied, self.hash) = (Position { term: entry.term, index: entry.index }, stamp.hash);
+        let position = Position { term: entry.term, index: entry.index };
+        if position.term != self.applied.term {
+            self.lineage.begin_term((position, stamp.hash));
+        }
+        (self.applied, self.hash) = (position, stamp.hash);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 

@@ -186,10 +186,10 @@ fn replicas_that_another_history_has_removed_keep_their_entries() {
     cluster.until(|cluster| has_voters(cluster, 'c', SHARD, "c"));
     cluster.heal();
     cluster.run(10.0);
-    let is_kept = "ab".chars().any(|name| cluster.status(name, SHARD).is_some());
-    tollgate_known_bug::known_bug("another-history-deletes-a-replica", "both copies", || {
-        assert!(is_kept, "both copies of x are deleted")
-    });
+    for name in "ab".chars() {
+        let status = cluster.status(name, SHARD).expect("a copy of x is deleted");
+        assert!(status.has_forked && cluster.holds(name, SHARD, "x"));
+    }
 }
 
 #[test]

@@ -4,12 +4,18 @@
 
 use tollgate_topology::ChangeKind;
 
-use crate::cluster::{Cluster, node};
+use crate::cluster::{Cluster, node, short_logs};
 use crate::process::{Input, SHARD};
 use crate::staging::UPPER;
 
 fn contradict_a(later_words: usize) -> Cluster {
-    let mut cluster = Cluster::form();
+    let mut cluster = go_on_without_a(Cluster::form(), later_words);
+    cluster.heal();
+    cluster.run(10.0);
+    cluster
+}
+
+fn go_on_without_a(mut cluster: Cluster, later_words: usize) -> Cluster {
     let (old, marks) = (cluster.images("b"), cluster.disks_of_witnesses());
     cluster.link("ab123");
     ["x", "xx", "xxx"].into_iter().for_each(|word| cluster.commit(word));
@@ -18,19 +24,56 @@ fn contradict_a(later_words: usize) -> Cluster {
     cluster.lose_marks(marks, "");
     (cluster.history, cluster.unchecked) = ([(SHARD, Vec::new())].into(), Some('a'));
     (0..=later_words).for_each(|number| cluster.commit(&number.to_string()));
-    cluster.heal();
-    cluster.run(10.0);
     cluster
+}
+
+#[track_caller]
+fn assert_kept(cluster: &Cluster) {
+    let status = cluster.status('a', SHARD).expect("the only copy has been deleted");
+    assert!(cluster.holds('a', SHARD, "xx") && status.has_forked, "{}", cluster.describe());
+}
+
+/// No log still has the entries at which the two histories part, and no process remembers them.
+fn meet_a_much_later(meanwhile: impl Fn(&mut Cluster)) {
+    let mut cluster = go_on_without_a(Cluster::form_with(3, short_logs()), 20);
+    meanwhile(&mut cluster);
+    for word in ["y", "z"] {
+        cluster.commit(word);
+        cluster.run(5.0);
+    }
+    cluster.in_flight.clear();
+    "abc".chars().for_each(|name| cluster.restart(name));
+    cluster.heal();
+    for _start in 0..2 {
+        cluster.run(10.0);
+        assert_kept(&cluster);
+        cluster.restart('a');
+    }
+}
+
+#[test]
+fn a_snapshot_of_another_history_replaces_no_replica() {
+    meet_a_much_later(|_| {});
+}
+
+#[test]
+fn a_removal_in_another_history_deletes_no_replica() {
+    meet_a_much_later(|cluster| cluster.change(SHARD, ChangeKind::Drop(node('a'))));
+}
+
+#[test]
+fn a_new_member_of_another_history_takes_the_place_of_no_replica() {
+    meet_a_much_later(|cluster| {
+        cluster.change(SHARD, ChangeKind::Drop(node('a')));
+        cluster.heal();
+        cluster.change(SHARD, ChangeKind::Move { from: None, to: node('a') });
+    });
 }
 
 #[test]
 fn a_replica_that_is_contradicted_keeps_its_entries_through_restarts_a_drop_and_a_move() {
     for later_words in [0, 20] {
         let mut cluster = contradict_a(later_words);
-        let assert_kept = |cluster: &Cluster| {
-            let status = cluster.status('a', SHARD).expect("the only copy has been deleted");
-            assert!(cluster.holds('a', SHARD, "xx") && status.has_forked, "{}", cluster.describe());
-        };
         assert_kept(&cluster);
         cluster.change(SHARD, ChangeKind::Drop(node('a')));
         let members = cluster.at('b').host.membership(SHARD);
@@ -58,4 +101,25 @@ fn nor_does_its_node_serve_a_shard_that_the_others_have_split_off() {
         assert!(!cluster.holds('a', UPPER, "q") && cluster.status('a', UPPER).unwrap().has_forked);
         cluster.restart('a');
     }
+}
+
+#[test]
+fn a_snapshot_of_a_history_that_parted_within_a_term_replaces_no_replica() {
+    let mut cluster = Cluster::form_with(3, short_logs());
+    let (memories, witnesses) = (['a', 'b'].map(|it| (it, cluster.memory(it))), cluster.witnesses.clone());
+    cluster.commit("x");
+    cluster.run(0.5);
+    memories.into_iter().for_each(|(name, memory)| cluster.revert(name, memory));
+    (cluster.witnesses, cluster.in_flight) = (witnesses, Vec::new());
+    (cluster.history, cluster.unchecked) = ([(SHARD, Vec::new())].into(), Some('c'));
+    cluster.only("ab123", "123");
+    for word in ["p", "q", "r"] {
+        cluster.commit(word);
+        cluster.run(5.0);
+    }
+    cluster.heal();
+    cluster.run(10.0);
+    tollgate_known_bug::known_bug("fork-within-a-term", "the only copy", || {
+        assert!(cluster.holds('c', SHARD, "x"), "the only copy is overwritten")
+    });
 }
