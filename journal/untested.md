@@ -6,7 +6,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 
 | fault | more |
 | --- | --- |
-| With one replica, a muster after `witness abandon` asks nobody. | [entry](decisions/breaking-witnesses.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security

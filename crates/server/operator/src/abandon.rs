@@ -23,6 +23,7 @@ pub async fn abandon(node: &Operator, statement: &AbandonWitnesses) -> Result<Ab
     if !abandonment.gone.is_empty() {
         let look = node.gauges.archiver.read_notes().await;
         rule_out_a_restore(&look, statement.nothing_else_survives)?;
+        rule_out_lone_replicas(&view, &abandonment)?;
         let visit = node.gauges.archiver.write_note(&look, Note::Abandonment(abandonment.clone())).await;
         // A store that has just answered is not destroyed, whatever the operator says.
         if !visit.silent.is_empty() {
@@ -56,6 +57,21 @@ fn rule_out_a_restore(
          add --nothing-else-survives",
         unread.join(" or ")
     )))
+}
+
+/// Such shards would wait all the same, and the note would bind their restore to the survivors.
+fn rule_out_lone_replicas(view: &View, Abandonment { gone, .. }: &Abandonment) -> Result<(), ApiError> {
+    let trios = view.witnesses.trios();
+    let takes_most =
+        trios.values().any(|trio| 2 * trio.iter().filter(|it| gone.contains(&it.id)).count() > trio.len());
+    if takes_most && view.shards.routes().iter().all(|it| it.membership.voters().count() == 1) {
+        return Err(refusal(
+            "each shard has only one replica, so only those witnesses can show that it has forgotten nothing. \
+             Bring them back, or restore"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 fn refusal(why: String) -> ApiError {

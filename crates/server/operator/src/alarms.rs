@@ -85,6 +85,7 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
             "most are abandoned, so it needs every voter. Start {}, and abandon them again",
             names(view, nodes.iter().copied())
         ),
+        WitnessWait::OnlyVoter => "most are abandoned, and it has only one replica. Bring them back, or restore".into(),
         WitnessWait::Retired => "a restore has retired them, so this cluster will never commit again".into(),
     };
     Some((

@@ -115,7 +115,8 @@ impl Witnessing {
                 self.startup.hear_leader(log.last());
             }
             self.note_abandonment(link.0, &log);
-            if self.unmustered(raft, state).is_empty() || planted(Bug::SealUnmustered) {
+            let has_passed = self.unmustered(raft, state).is_empty() && !self.musters_nobody(state);
+            if has_passed || planted(Bug::SealUnmustered) {
                 self.marker = Some(Marker::begin(link, self.group, &log, self.fence.take_answers()));
             }
         } else if raft.role() == StateRole::Candidate && !self.fence.is_reading() {
@@ -145,6 +146,13 @@ impl Witnessing {
         let voters =
             state.into_iter().flat_map(|it| it.membership.voters()).filter(|&id| Some(id) != raft.leader());
         voters.filter(|&id| muster.is_some_and(|it| it.awaits(raft.term(), id))).map(|id| id.node).collect()
+    }
+
+    /// A lone log that has forgotten looks just like a sound one, so it cannot vouch for itself.
+    fn musters_nobody<M>(&self, state: Option<&AppliedState<M>>) -> bool {
+        self.muster.is_some()
+            && self.marker.is_none()
+            && state.is_some_and(|it| it.membership.voters().count() == 1)
     }
 
     /// Takes a heartbeat's reply, which shows the `last` entry that its sender may have helped to commit.
@@ -395,6 +403,7 @@ impl Witnessing {
         let has_read = self.reaches_quorum || self.fence.position().is_some();
         let wait = match self.fence(raft).filter(|_| is_unfit && has_read) {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
+            None if self.musters_nobody(Some(state)) => Some(WitnessWait::OnlyVoter),
             None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
             None => {
                 let needed = is_unfit.then(|| self.out_of_reach((contacts, now), roster).unwrap_or(roster));

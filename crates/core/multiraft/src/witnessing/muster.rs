@@ -1,7 +1,7 @@
 //! What a new leader does before it seals at witnesses that may have missed a mark, because the others are abandoned.
 //!
 //! Only the logs can then show what was committed, and any one voter may be the last to remember. So every voter must answer a
-//! heartbeat of the new term, and the leader must have all that each of them holds.
+//! heartbeat of the new term, and the leader must have all that each of them holds. A lone voter never passes.
 
 use std::collections::BTreeSet;
 

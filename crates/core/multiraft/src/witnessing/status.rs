@@ -27,6 +27,8 @@ pub enum WitnessWait {
     Lacks(Position),
     /// Most of them are abandoned, so the leader must see the log of every voter. It has yet to hear from these.
     Voters(Vec<NodeId>),
+    /// Most of them are abandoned, and no other voter can show that this log has forgotten nothing.
+    OnlyVoter,
     /// A restore has ended this cluster.
     Retired,
 }

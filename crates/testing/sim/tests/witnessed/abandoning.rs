@@ -136,3 +136,18 @@ fn the_lost_disk_is_reported_even_if_every_log_has_forgotten_its_roster() {
         assert_eq!(wait, Some(WitnessWait::NewDisks(vec![witness('4')])));
     }
 }
+
+#[test]
+fn a_lone_replica_on_an_old_disk_does_not_pass_its_own_muster() {
+    let mut cluster = Cluster::form_with(1, Default::default());
+    let old = cluster.image('a');
+    cluster.only("a12", "12");
+    cluster.commit("x");
+    cluster.start('a', old);
+    cluster.kill("12");
+    cluster.in_flight.clear();
+    cluster.heal();
+    cluster.abandon();
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    assert_eq!(cluster.status('a', SHARD).unwrap().witnessing.unwrap().wait, Some(WitnessWait::OnlyVoter));
+}

@@ -75,7 +75,7 @@ async fn abandoning_the_retired_witnesses_does_not_revive_the_cluster() {
 
 #[tokio::test]
 async fn abandoning_needs_every_store_or_the_word_that_nothing_else_survives() {
-    let (mut cluster, coins) = settled(1).await;
+    let (mut cluster, coins) = settled(3).await;
     kill_two_witnesses(&mut cluster);
     let manifest = cluster.local.archive_dirs()[1].join("archive.json");
     fs::rename(&manifest, manifest.with_extension("lost")).unwrap();
@@ -89,7 +89,7 @@ async fn abandoning_needs_every_store_or_the_word_that_nothing_else_survives() {
 
 #[tokio::test]
 async fn a_store_that_was_replaced_may_still_hide_a_restore() {
-    let (mut cluster, coins) = settled(1).await;
+    let (mut cluster, coins) = settled(3).await;
     let [store, mirror] = cluster.local.archive_dirs();
     cluster.local.cut_power();
     fs::rename(&mirror, mirror.with_extension("lost")).unwrap();
@@ -104,12 +104,12 @@ async fn a_store_that_was_replaced_may_still_hide_a_restore() {
 
 #[tokio::test]
 async fn retiring_the_abandoned_witnesses_proves_no_stop() {
-    let (mut old, coins) = settled(1).await;
+    let (mut old, coins) = settled(3).await;
     (0..2).for_each(|number| old.local.witness_mut(number).pause());
     abandon(&old, "").await.unwrap();
     old.assert_spendable(&coins[..4]).await;
     wait_until_archived(&old.local.archive_dirs()).await;
-    old.local.node_mut(0).kill();
+    old.local.kill_all();
     old.local.witness_mut(2).pause();
     (0..2).for_each(|number| old.local.witness_mut(number).resume());
     assert_says(try_plan(old.local.dir(), "--retire").unwrap_err(), "others were abandoned");
@@ -164,7 +164,7 @@ async fn a_rebuild_does_not_take_a_store_without_notes_for_a_proof() {
 
 #[tokio::test]
 async fn an_abandonment_that_one_store_cannot_take_leaves_no_note_in_the_other() {
-    let (mut cluster, coins) = settled(1).await;
+    let (mut cluster, coins) = settled(3).await;
     kill_two_witnesses(&mut cluster);
     let [store, mirror] = cluster.local.archive_dirs();
     let (count, probe) =
@@ -292,7 +292,7 @@ async fn giving_up_a_plan_hides_no_later_one() {
 
 #[tokio::test]
 async fn shards_go_on_once_witnesses_are_abandoned_beside_a_lost_store() {
-    let (mut cluster, coins) = settled(1).await;
+    let (mut cluster, coins) = settled(3).await;
     kill_two_witnesses(&mut cluster);
     let [_, lost] = cluster.local.archive_dirs();
     fs::remove_file(lost.join("archive.json")).unwrap();
@@ -334,4 +334,20 @@ async fn a_plan_that_is_refused_for_a_rival_retires_no_witness() {
     assert!(!old.local.witness(0).log_tail(usize::MAX).contains("retired"));
     old.assert_spendable(&coins[..4]).await;
     restore_and_spend(&old, &Plan::make(old.local.dir(), "--retire"), &[], &coins[4..]).await;
+}
+
+#[tokio::test]
+async fn a_lone_replica_that_loses_two_witnesses_is_restored() {
+    let (mut old, coins) = settled(1).await;
+    old.assert_spendable(&coins[..4]).await;
+    kill_two_witnesses(&mut old);
+    assert_says(abandon(&old, "").await.unwrap_err(), "only one replica");
+    old.local.cut_power();
+    let disk = old.local.node(0).data_dir();
+    let salvage = format!("salvage --admin-dir admin --data-dir {} --without-witnesses", disk.display());
+    try_restore(old.local.dir(), &salvage).unwrap();
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    new.assert_spent(&coins[..4]).await;
+    new.assert_spendable(&coins[4..]).await;
 }
