@@ -29,8 +29,12 @@ impl World {
         // A voter could seal if a quorum's marks are in its log, or are below one that is.
         let members = self.raft_checker.groups[&group].membership.voters().map(|it| it.node);
         let could_seal = members.filter_map(|node| self.server_of(node)).any(|server| {
-            let contains =
-                |it: &Mark| self.servers[server].drive.borrow().holds(group, it.position.index, it.hash);
+            let drive = self.servers[server].drive.borrow();
+            let is_split_off = !self.genesis.rosters().contains_key(&group);
+            let contains = |it: &Mark| {
+                drive.holds(group, it.position.index, it.hash)
+                    || (is_split_off && drive.holds_in_source_of(group, it.position.index, it.hash))
+            };
             let is_below =
                 |it: &Mark| marks().any(|own| contains(own) && (own.rank > it.rank || own.count > it.count));
             marks().any(contains) && is_quorum(&|it| contains(it) || is_below(it))

@@ -146,8 +146,7 @@ fn seeds_that_once_failed_keep_the_promises() {
         let run = |&seed: &u64| run_all(seed..seed + 1, 1, |seed| Scenario::Storm.run(seed)).failures;
         Vec::from_iter(seeds.iter().flat_map(run))
     };
-    let cases: [(&[u64], _); 4] = [
-        (&[70047597], "has lost a marked entry"),
+    let cases: [(&[u64], _); 3] = [
         (&[70007169, 70036406, 70042391], "after 10s with both majorities"),
         (&[70036199], "clients wait"),
         (&[70042868, 70062326], "there has been no Move"),

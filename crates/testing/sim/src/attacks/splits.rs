@@ -120,3 +120,32 @@ pub fn unclosed_split(script: &mut AttackScript) {
     script.wait_for("the new shard's leader", |script| script.has_leader(new_shard));
     script.order(SHARD, ChangeKind::Drop(dead), |members| members.on(dead).is_none());
 }
+
+#[test]
+fn a_shard_that_has_just_been_split_off_has_lost_no_entry() {
+    use crate::mix::{Forgetful, Mix};
+
+    let mix = |rng: &mut _| Mix { forgetful: Forgetful::AnyReplicas, ..super::Attack::LateBirth.mix(rng) };
+    let mut world = crate::world::World::new(0, mix);
+    let mut script = AttackScript::set(&mut world);
+    // The checker suspects only shards in which most disks may have forgotten something.
+    for member in script.members::<3>() {
+        script.world.raft_checker.try_to_lose_data(member);
+        let server = script.server(member);
+        for lane in &mut script.world.servers[server].process.as_mut().unwrap().threads {
+            // So the new shard gets no checkpoint yet.
+            lane.disk_busy_until[crate::DiskQueue::Bulk as usize] = Duration::from_secs(600);
+        }
+    }
+    let at = script.world.raft_checker.groups[&SHARD].range.last / 2;
+    let new_shard = SHARD.new_shard_at(at);
+    script.repeat(
+        "a split",
+        |script| script.world.order(SHARD, ChangeKind::Split(at)),
+        |script| {
+            let mut groups = script.world.raft_checker.groups.keys();
+            assert_eq!(groups.find_map(|&it| script.world.excuse_of(it)), None);
+            script.has_leader(new_shard)
+        },
+    );
+}
