@@ -80,7 +80,7 @@ async fn a_witness_that_was_seated_during_an_outage_writes_its_first_copy_after_
     fs::rename(away, &site.stores[0]).unwrap();
     let _witness = site.start().await;
     node.read_until(Standing::Checked).await;
-    assert_eq!(archived_count(&site, 0).await, Some(1));
+    until(async || archived_count(&site, 0).await == Some(1)).await;
 }
 
 /// A link that leads nowhere reads as empty, and takes no file.
