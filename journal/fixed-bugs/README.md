@@ -1,5 +1,6 @@
 # Fixed bugs
 
+- [With one replica, a muster asked nobody](a-muster-of-nobody.md)
 - [A plan took itself for another restore](a-plan-was-its-own-rival.md)
 - [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)
 - [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
@@ -10,6 +11,7 @@
 - [`archive_unusable` stayed raised after the archive was back](alarm-outlasts-an-unmount.md)
 - [One token filled a node's memory by announcing long messages](announced-length.md)
 - [Strangers filled a small node's memory](anonymous-memory.md)
+- [A replica that another history had removed deleted its entries](another-history-deletes-a-replica.md)
 - [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](answers-wait-for-the-archive.md)
 - [A replay stops at a split that was applied, and that the lost history never had](applied-split-stops-the-replay.md)
 - [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
@@ -24,6 +26,7 @@
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
 - [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
 - [A hung process and its stand-in could both exit](both-twins-exit.md)
+- [The simulator took a new shard for one that had lost an entry](checker-blames-a-new-shard.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
@@ -219,6 +222,7 @@
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
+- [A reverted leader could confirm a read by old replies](read-token-repeats.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
 - [`node rebuild` believed a store that had no notes](rebuild-believes-a-store-without-notes.md)
@@ -242,6 +246,7 @@
 - [A replay judged by its clock whether other shards had spent its coins, and they were spent again](replay-trusts-clocks.md)
 - [A replay undid acked payments that every disk still had](replay-undoes-acked-payments.md)
 - [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
+- [A reverted validator told its replies apart by 20 bits](reply-matched-by-20-bits.md)
 - [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
 - [A restart in an outage does not stop two machines that have gone back in time](restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](restart-does-not-end-a-fork.md)
@@ -349,11 +354,13 @@
 - [Twins that each reach one store stop their shards for good](twins-with-a-store-each.md)
 - [Two clocks alone could not show that a shard is hours behind](two-clocks-after-outage.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
+- [Two wrong clocks of six expired payments early](two-clocks-expire-early.md)
 - [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
 - [Two equal payments had one ID, and the payee was paid once](two-equal-payments-had-one-id.md)
 - [In a group of four, one old disk could give a term two leaders](two-of-four.md)
 - [Two refunds at once exceeded their payment](two-refunds-at-once.md)
+- [Two slow clocks of six got every payment refused](two-slow-clocks-refuse.md)
 - [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
 - [In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard](unapplied-split-casts-no-vote.md)

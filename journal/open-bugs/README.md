@@ -1,12 +1,10 @@
 # Open bugs
 
 - [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
-- [With one replica, a muster asks nobody](a-muster-of-nobody.md)
 - [An abandonment needs further steps that it does not name](abandoning-needs-more-steps.md)
 - [Some alarms and probes mislead](alarms-and-probes-mislead.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
-- [A replica that another history has removed deletes its entries](another-history-deletes-a-replica.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
@@ -17,6 +15,7 @@
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
+- [A snapshot can replace a replica whose history parted within one term](fork-within-a-term.md)
 - [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
@@ -35,7 +34,5 @@
 - [About one run of the simulator in 10,000 fails](seeds-that-fail.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
-- [Two wrong clocks of six expire payments early](two-clocks-expire-early.md)
-- [Two slow clocks of six get every payment refused](two-slow-clocks-refuse.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
 - [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
