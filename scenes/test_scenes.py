@@ -30,12 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-@pytest.mark.parametrize("scene", ["removed_node witness", "removed_node token", "removed_node ready"])
-def test_removed_node_is_let_in(scene):
-    with known_bug("removed-node-is-let-in", SHOWN):
-        play(scene)
-
-
 @pytest.mark.parametrize("scene", ["quota_is_bypassed", "quota_counts_swept_coins"])
 def test_quota_of_coins_miscounts(scene):
     with known_bug("quota-of-coins-miscounts", SHOWN):

@@ -81,7 +81,7 @@ addresses, certificates, the data directory, the archive and logging, and `secur
 | | All its marks, and retirement | Only a holder of `ca.key`, such as `tollgate restore` |
 | `api_listen` | `/livez`, `/readyz`, and `/metrics` with the prefix `tollgate_witness_` | Anybody, over TLS if `secure` is set |
 
-The metrics show how busy the ledger is, and nothing of any payment. A witness does not learn of revoked certificates, so close its peer port to a node that you have removed.
+The metrics show how busy the ledger is, and nothing of any payment. Nodes [tell it of revoked certificates](../fixed-bugs/removed-node-is-let-in.md).
 
 A witness's certificate can neither dial anybody nor answer as a node. A node checks the name in it against the cluster's view, so one process never fills two seats.
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStatus, Settings};
+use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStats, NodeStatus, Settings};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use tollgate_topology::NodeId;
@@ -36,6 +36,17 @@ pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
         "cannot reach the cluster; start one with `tollgate up`, or give --endpoints \
          (for a secure one, with https and --ca)",
     )
+}
+
+/// Prefers a working node other than this one, which could not see its own removal through.
+async fn connect_beside(args: &ConnectArgs, node: &str) -> Result<Admin> {
+    for admin in admins(args)? {
+        let is_other = |it: NodeStats| it.name != node && node.trim_start_matches('n') != it.id.to_string();
+        if admin.stats().await.is_ok_and(is_other) {
+            return Ok(admin);
+        }
+    }
+    connect(args).await
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
@@ -141,7 +152,7 @@ pub struct RemoveArgs {
 }
 
 pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: RemoveArgs) -> Result<()> {
-    let removed = connect(&to).await?.remove(&node).await?;
+    let removed = connect_beside(&to, &node).await?.remove(&node).await?;
     match Vec::from_iter(removed.namesakes.iter().map(|id| format!("n{id}"))).join(", ") {
         others if others.is_empty() => println!("{node} is removed, and its certificate no longer works."),
         others => {

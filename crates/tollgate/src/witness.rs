@@ -181,6 +181,7 @@ async fn watch_removal(to: &ConnectArgs, name: &str) -> Result<()> {
         }))
     };
     watch(admins(to)?, "removal", progress).await?;
+    connect(to).await?.await_removal(name).await?;
     println!("{name} is removed, and its certificate no longer works. Switch it off.");
     Ok(())
 }

@@ -14,6 +14,8 @@ pub enum Record {
     Retired,
     /// The stores from which a restore has been planned.
     Restore(BTreeSet<String>),
+    /// The name of a node or witness that has been removed. Since format 26.
+    Revoked(String),
 }
 
 /// Keeps the mark with the highest number of each group, for ever.
@@ -26,14 +28,15 @@ pub struct Witness {
     standing: Standing,
     marks: BTreeMap<GroupId, Mark>,
     restores: BTreeSet<BTreeSet<String>>,
+    revoked: BTreeSet<String>,
     unsynced: Vec<Record>,
 }
 
 impl Witness {
     /// The `stored` records must be synced, since the last process may have died between its write and its sync.
     pub fn start(start: WitnessStart, stored: impl IntoIterator<Item = Record>) -> Self {
-        let (marks, restores, unsynced) = Default::default();
-        let mut witness = Self { start, standing: Standing::Unchecked, marks, restores, unsynced };
+        let (marks, restores, revoked, unsynced) = Default::default();
+        let mut witness = Self { start, standing: Standing::Unchecked, marks, restores, revoked, unsynced };
         stored.into_iter().for_each(|record| witness.take(record));
         witness.unsynced.clear();
         witness
@@ -84,6 +87,15 @@ impl Witness {
         rival
     }
 
+    /// Notes for good that these certificates are revoked. It is for the process to refuse their holders.
+    pub fn revoke(&mut self, names: impl IntoIterator<Item = String>) {
+        names.into_iter().for_each(|name| self.take(Record::Revoked(name)));
+    }
+
+    pub fn revoked(&self) -> &BTreeSet<String> {
+        &self.revoked
+    }
+
     pub fn has_unsynced(&self) -> bool {
         !self.unsynced.is_empty()
     }
@@ -97,7 +109,8 @@ impl Witness {
     pub fn records(&self) -> impl Iterator<Item = Record> {
         let marks = self.marks().map(|(group, mark)| Record::Mark(group, mark.clone()));
         let restores = self.restores.iter().cloned().map(Record::Restore);
-        marks.chain(restores).chain((self.standing == Standing::Retired).then_some(Record::Retired))
+        let revoked = self.revoked.iter().cloned().map(Record::Revoked);
+        marks.chain(restores).chain(revoked).chain((self.standing == Standing::Retired).then_some(Record::Retired))
     }
 
     pub fn marks(&self) -> impl ExactSizeIterator<Item = (GroupId, &Mark)> {
@@ -119,7 +132,8 @@ impl Witness {
             }
             Record::Retired if self.standing != Standing::Retired => self.standing = Standing::Retired,
             Record::Restore(stores) if self.restores.insert(stores.clone()) => {}
-            Record::Mark(..) | Record::Retired | Record::Restore(_) => return,
+            Record::Revoked(name) if self.revoked.insert(name.clone()) => {}
+            Record::Mark(..) | Record::Retired | Record::Restore(_) | Record::Revoked(_) => return,
         }
         self.unsynced.push(record);
     }

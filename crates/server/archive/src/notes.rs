@@ -120,14 +120,7 @@ impl<'a> Notebook<'a> {
     }
 
     async fn read_witness_copies(&self) -> Result<Vec<Record>> {
-        let Archive { store, manifest, .. } = self.archive;
-        let read = async |witness: String| {
-            let copy =
-                WitnessCopy::new(store.clone(), manifest.ledger, self.archive.epoch().number, &witness);
-            copy.read::<Vec<Record>>().await
-        };
-        let witnesses = self.stems(&self.folder("witnesses"), ".marks").await?;
-        Ok(try_join_all(witnesses.into_iter().map(read)).await?.into_iter().flatten().flatten().collect())
+        WitnessCopy::read_all(&self.archive.store, self.archive.ledger(), self.archive.epoch().number).await
     }
 
     async fn stems(&self, folder: &str, ending: &str) -> Result<Vec<String>> {

@@ -1,9 +1,12 @@
 //! The copy that a witness keeps of its marks. Unlike most of the archive, it is replaced in place.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join_all;
 use tollgate_archive_rules::names;
 use tollgate_payment::LedgerId;
+use tollgate_witness_rules::Record;
 
+use crate::archive::read_epochs;
 use crate::{Archive, ArchiveLimits, Error, Result, Store, frame, moves::read_manifest};
 
 /// One witness's object in one store.
@@ -26,6 +29,21 @@ impl WitnessCopy {
             None | Some(Err(Error::Damaged { .. })) => self.check_epoch(self.epoch).await.map(|()| None),
             Some(decoded) => decoded.map(Some),
         }
+    }
+
+    /// The records of all the sound copies of an epoch's witnesses.
+    pub async fn read_all(store: &Store, ledger: LedgerId, epoch: u32) -> Result<Vec<Record>> {
+        let files = store.list_at_once(&format!("{}/{epoch:06}/witnesses", names::EPOCHS)).await?;
+        let witnesses = files.iter().filter_map(|name| name.strip_suffix(".marks"));
+        let copies = Vec::from_iter(witnesses.map(|it| Self::new(store.clone(), ledger, epoch, it)));
+        let records = try_join_all(copies.iter().map(Self::read::<Vec<Record>>)).await?;
+        Ok(records.into_iter().flatten().flatten().collect())
+    }
+
+    /// The store's ledger and its last epoch, for a process that has yet to learn its own.
+    pub async fn last_cluster(store: &Store) -> Result<(LedgerId, u32)> {
+        let ledger = read_manifest(store, None).await?.ledger;
+        Ok((ledger, read_epochs(store, ledger).await?.iter().map(|it| it.number).max().unwrap_or(0)))
     }
 
     /// Returns how many bytes it wrote.

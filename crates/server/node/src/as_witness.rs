@@ -1,11 +1,9 @@
 //! Runs a folder whose settings have a `witness` section.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use tokio::runtime::Builder;
 use tollgate_pki::{Credentials, Identity};
-use tollgate_witness::{ClusterId, StoreOpener, WitnessConfig, WitnessServer};
+use tollgate_witness::{ClusterId, WitnessConfig, WitnessServer, revoked_in_archive};
 
 use crate::config::{API_THREAD, NodeConfig};
 use crate::life::{StopSignals, listen};
@@ -29,12 +27,10 @@ async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) 
     crate::first_data::copy_once(config, &identity.certificate().name).await?;
     let api_listener = listen("api_listen", config.api_listen()).await?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
-    let stores = config.archive_locations()?.into_iter().map(|location| StoreOpener {
-        location: location.to_string(),
-        open: Arc::new(move || location.store()),
-    });
+    let stores = config.store_openers()?;
+    identity.revoke(revoked_in_archive(&stores, Some(cluster)).await);
     let (data_dir, founding_data) = (config.data_dir.clone(), config.founding_data.clone());
-    let settings = WitnessConfig { cluster, data_dir, founding_data, stores: stores.collect() };
+    let settings = WitnessConfig { cluster, data_dir, founding_data, stores };
     let witness = WitnessServer::start(settings, identity.clone(), peer_listener)?;
     let probes = server_without_ledger(config, &identity, witness.routes());
     tokio::spawn(probes.serve(api_listener, std::future::pending()));

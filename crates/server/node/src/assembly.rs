@@ -97,7 +97,7 @@ pub async fn assemble(
         let (spans, zone) = (parts.spans.clone(), config.zone.clone());
         tollgate_operator::start_export(spans, parts.started, url, name, zone, api_runtime)?;
     }
-    Ok(Running { server: parts.server(), progress: parts.progress, lanes: parts.lanes })
+    Ok(Running { server: parts.server()?, progress: parts.progress, lanes: parts.lanes })
 }
 
 impl<'a> Parts<'a> {
@@ -327,18 +327,20 @@ impl<'a> Parts<'a> {
         tokio::spawn(rotator.run());
     }
 
-    fn operator(&self) -> Operator {
+    fn operator(&self) -> Result<Operator> {
         let memory = MemoryLimit::of(self.config);
-        Operator {
+        let cluster = ClusterId { ledger: self.genesis.ledger.id, epoch: self.genesis.epoch };
+        Ok(Operator {
             id: self.id,
             identity: self.identity.clone(),
             challenge: tollgate_pki::Challenge::default(),
-            cluster: ClusterId { ledger: self.genesis.ledger.id, epoch: self.genesis.epoch },
+            cluster,
             ledger: self.genesis.signing_ledger(),
             replication: self.genesis.replication,
             view: self.view.subscribe(),
             lanes: Box::new(self.lanes.clone()),
             tokens: self.access.clone(),
+            removals: Box::new(crate::removals::RemovalCheck { peers: self.peer_views.clone(), witnesses: self.witnesses.clone(), cluster, stores: self.config.store_openers()? }),
             readiness: self.progress.clone(),
             raised: self.raised.subscribe(),
             spans: self.spans.clone(),
@@ -357,10 +359,10 @@ impl<'a> Parts<'a> {
                 mesh: self.mesh.clone(),
                 storage: self.storage.clone(),
             },
-        }
+        })
     }
 
-    fn server(&self) -> ApiServer {
+    fn server(&self) -> Result<ApiServer> {
         let holes = self.genesis.restored.iter().flat_map(|it| &it.losses.holes);
         let service = PublicService {
             last_lost_expiry: holes.map(|it| it.last_expiry).max().unwrap_or_default(),
@@ -375,8 +377,8 @@ impl<'a> Parts<'a> {
             lanes: self.lanes.clone(),
         };
         let server =
-            ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator())));
+            ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator()?)));
         let server = server.changing_limits(limits::of_clients(self.config));
-        if self.config.secure { server.tls(self.identity.api_server_config()) } else { server }
+        Ok(if self.config.secure { server.tls(self.identity.api_server_config()) } else { server })
     }
 }

@@ -38,6 +38,7 @@ mod peer_handler;
 mod peer_views;
 mod place;
 pub mod released;
+mod removals;
 mod restored;
 mod rotator;
 mod service;

@@ -13,6 +13,7 @@ use tollgate_lane::Phase;
 use tollgate_mesh::HANDSHAKE_THREAD;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_process as process;
+use tollgate_witness::{ClusterId, revoked_in_archive};
 
 use crate::assembly::{Member, Running, assemble};
 use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig, Threads};
@@ -134,7 +135,10 @@ async fn start(
             let profile = config.profile(&identity.certificate().name);
             let from = peer_listener.local_addr()?.ip();
             let request = JoinRequest { token: data_dir.join_token(&profile)?, profile, discards };
-            let join_info = join(&identity, from, &config.seeds, request, &starting, &reason).await?;
+            // A removed node may be among the seeds. The epoch is a guess until the cluster has answered.
+            let caller = Identity::new(&credentials)?;
+            caller.revoke(revoked_in_archive(&config.store_openers()?, None).await);
+            let join_info = join(&caller, from, &config.seeds, request, &starting, &reason).await?;
             // Not before, since the directory admits the node only if its groups can do without the data.
             if discards.is_some() {
                 // An operator may put that data back, and it must not join under this ID again.
@@ -153,6 +157,13 @@ async fn start(
         let starting = Starting::serve(config, &identity, &api_listener, api_runtime.handle())?;
         restored::load(config, threads.cores, &join_info, &storage, &starting).await;
     }
+
+    let cluster = ClusterId { ledger: join_info.genesis.ledger.id, epoch: join_info.genesis.epoch };
+    let revoked = revoked_in_archive(&config.store_openers()?, Some(cluster)).await;
+    if revoked.contains(&identity.certificate().name) {
+        process::die(crate::upkeep::REMOVED);
+    }
+    identity.revoke(revoked);
 
     let member = Member { join_info, identity, credentials, storage };
     Ok((assemble(config, threads, member, peer_listener, api_runtime.handle()).await?, api_listener))

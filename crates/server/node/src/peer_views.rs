@@ -3,12 +3,12 @@
 //! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
@@ -91,6 +91,8 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
     // Read first, so that the view is no older than what is said to be saved.
     let saved_version = peers.access.confirmation.saved_version();
     let view = peers.view.current();
+    // The asker may rely on this node refusing whoever the saved view has removed.
+    peers.identity.revoke(view.revoked_names().map(String::from));
     let has_other_tokens = credentials_digest(&view) != query.credentials_digest;
     let has_access_changed =
         view.version > query.version && (has_other_tokens || view.directory.membership != query.directory);
@@ -130,6 +132,11 @@ pub async fn ask(
     address: &str,
     wants: Wanted,
 ) -> Option<ViewAnswer> {
+    try_ask(peers, session, address, wants).await.ok()
+}
+
+/// Like [`ask`], and says why there is no answer.
+pub async fn try_ask(peers: &PeerViews, session: &mut Option<CallSession>, address: &str, wants: Wanted) -> io::Result<ViewAnswer> {
     let ours = peers.view.current();
     let query = ViewQuery {
         ledger: peers.ledger,
@@ -147,9 +154,9 @@ pub async fn ask(
         let reply = open.call(&borsh::to_vec(&PeerCall::View(query))?).await?;
         let answer: Option<ViewAnswer> = borsh::from_slice(&reply)?;
         *session = Some(open);
-        Result::<_>::Ok(answer)
+        answer.ok_or_else(|| io::Error::other("a node of another ledger answers there"))
     };
-    let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
+    let mut answer = timeout(ANSWER_WITHIN, call).await??;
     if let Some(view) = answer.view.take() {
         peers.view.publish(&view);
         peers.lanes.redirect(&view.directory);
@@ -159,7 +166,7 @@ pub async fn ask(
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = peers.view.current();
     peers.access.update_keyring(&newest);
-    Some(answer)
+    Ok(answer)
 }
 
 /// Finds the directory for lanes that do not hear from it. Addresses come from the directory, so a node that has missed a

@@ -15,13 +15,14 @@ use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
 use tollgate_process as process;
 use tollgate_topology::NodeId;
-use tollgate_witness::{WitnessAddress, WitnessClient};
+use tollgate_witness::{REVOCATIONS_FORMAT, WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
 use crate::footprint::{Footprint, forgo_huge_pages, purge};
 use crate::limits::{MemoryLimit, admission_room};
 use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
 
+pub const REMOVED: &str = "it has been removed from the cluster";
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// A client overshoots its quota of coins by whatever it adds between two measurements.
 const MEASURE_NEAR_LIMIT_EVERY: Duration = Duration::from_millis(25);
@@ -99,7 +100,7 @@ impl ViewFollower {
 
     pub fn adopt(&self, view: &View) {
         if view.node(self.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
-            process::die("it has been removed from the cluster");
+            process::die(REMOVED);
         }
         view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
@@ -109,13 +110,16 @@ impl ViewFollower {
             address: it.profile.peer_address.clone(),
         }));
         trust(&self.identity, view);
+        if view.format.uses(REVOCATIONS_FORMAT) {
+            self.witnesses.revoke(view.revoked_names().map(String::from).collect());
+        }
         self.access.update_keyring(view);
     }
 }
 
 /// Tells the peer port which certificates are revoked, and which may speak for each node ID.
 pub fn trust(identity: &Identity, view: &View) {
-    identity.set_revoked(view.revoked_names().map(String::from));
+    identity.revoke(view.revoked_names().map(String::from));
     identity.set_names(view.nodes.iter().map(|it| (it.id, it.profile.name.clone())));
 }
 

@@ -1,8 +1,10 @@
 //! The node's parts, as the operator's routes see them.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use tollgate_api::{Caller, Denied};
-use tollgate_directory::{CommandOutcome, DirectoryCommand};
+use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
 use tollgate_lane::{Inspection, LaneStats};
 use tollgate_topology::{GroupId, NodeId};
 use tollgate_witness_rules::LastResort;
@@ -45,6 +47,11 @@ pub trait Tokens: Send + Sync {
     /// Waits until a revocation that is saved also binds the nodes that have not heard of it. The error is a shard that
     /// has not logged it.
     fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>>;
+}
+
+pub trait Removals: Send + Sync {
+    /// Waits some seconds for every node and witness to refuse the certificates that this view revokes. The error says who may not.
+    fn enforce(&self, view: Arc<View>) -> BoxFuture<'_, Result<(), String>>;
 }
 
 pub trait Readiness: Send + Sync {

@@ -22,7 +22,7 @@ mod witnesses;
 
 pub use alarms::{RaisedAlarms, names, replica_alarms};
 pub use console::is_origin;
-pub use handles::{AdminLanes, Certainty, Readiness, Tokens};
+pub use handles::{AdminLanes, Certainty, Readiness, Removals, Tokens};
 pub use operator::{Gauges, Operator};
 pub use restartable::{CLOSE_BEHIND, sound_replicas};
 pub use roll_call::own_report;

@@ -20,7 +20,7 @@ use tollgate_topology::NodeId;
 use tollgate_witness::ClusterId;
 
 use crate::alarms::RaisedAlarms;
-use crate::handles::{AdminLanes, Readiness, Tokens};
+use crate::handles::{AdminLanes, Readiness, Removals, Tokens};
 use crate::traces::RecentSpans;
 use crate::witnesses::WitnessProbe;
 
@@ -37,6 +37,7 @@ pub struct Operator {
     pub view: watch::Receiver<Arc<View>>,
     pub lanes: Box<dyn AdminLanes>,
     pub tokens: Arc<dyn Tokens>,
+    pub removals: Box<dyn Removals>,
     pub readiness: Arc<dyn Readiness>,
     pub raised: watch::Receiver<RaisedAlarms>,
     pub spans: Arc<RecentSpans>,

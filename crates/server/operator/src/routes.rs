@@ -51,6 +51,7 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
+        .route("/v1/admin/removals/{name}", get(async |node: ThisNode, name| shut_out(&node, &param::<String>(name)?).await))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
@@ -189,9 +190,13 @@ async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Res
 /// A name stands for every ID that has had it, since they share the certificate.
 async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result<Json<Removed>> {
     let name = param(name)?;
-    let command = DirectoryCommand::Remove(find_all(&node, &name)?);
-    match give(&node, &headers, command).await {
+    let ids = find_all(&node, &name)?;
+    match give(&node, &headers, DirectoryCommand::Remove(ids.clone())).await {
         Ok(CommandReply::Removed { namesakes }) => {
+            if namesakes.is_empty() {
+                let name = node.view.borrow().node(ids[0]).map_or(name, |it| it.profile.name.clone());
+                shut_out(&node, &name).await?;
+            }
             Ok(Json(Removed { namesakes: namesakes.into_iter().map(|it| it.0).collect() }))
         }
         Ok(other) => unreachable!("{other:?} answers another command"),
@@ -205,6 +210,20 @@ async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Resu
         }
         Err(refusal) => Err(refused(refusal)),
     }
+}
+
+/// Succeeds once no process takes the certificate of a node or witness that the directory has removed.
+async fn shut_out(node: &Operator, name: &str) -> Result {
+    let mut views = node.view.clone();
+    let heard = views.wait_for(|view| view.revoked_names().any(|it| it == name)).map_ok(|view| view.clone());
+    let outcome = match tokio::time::timeout(VIEW_WITHIN, heard).await {
+        Ok(Ok(view)) => node.removals.enforce(view).await,
+        _ => Err("this node has yet to hear of that".into()),
+    };
+    outcome.map(|()| StatusCode::NO_CONTENT).map_err(|why| {
+        let message = format!("{name} is removed and its certificate revoked, but {why}. Then repeat this command");
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unfinished", message).retry_after(RETRY_AFTER)
+    })
 }
 
 async fn list_witnesses(node: ThisNode) -> Json<WitnessList> {

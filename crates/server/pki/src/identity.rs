@@ -86,11 +86,14 @@ impl Identity {
         }
     }
 
-    /// Replaces the list of revoked certificates. An entry is one certificate's serial, or a name, which
+    /// Refuses these certificates for as long as the process runs. An entry is one certificate's serial, or a name, which
     /// revokes every certificate with that name.
-    pub fn set_revoked(&self, entries: impl IntoIterator<Item = String>) {
-        let entries = entries.into_iter().collect();
-        self.peers.send_if_modified(|peers| std::mem::replace(&mut peers.revoked, entries) != peers.revoked);
+    pub fn revoke(&self, entries: impl IntoIterator<Item = String>) {
+        self.peers.send_if_modified(|peers| {
+            let before = peers.revoked.len();
+            peers.revoked.extend(entries);
+            peers.revoked.len() > before
+        });
     }
 
     /// Says which certificate name each node ID belongs to. List retired nodes too: any certificate may use
@@ -164,11 +167,18 @@ impl Identity {
         }
     }
 
-    fn time_left(&self, peer: &Certificate) -> Result<Duration, PeerRejection> {
+    /// Refuses an admitted peer whose certificate has been revoked since.
+    pub fn check_revoked(&self, peer: &Certificate) -> Result<(), PeerRejection> {
         let revoked = &self.peers.borrow().revoked;
-        if revoked.contains(&peer.name) || revoked.contains(&peer.serial) {
+        // A command's certificate has no name of its own, and a node may have been called `operator` too.
+        if peer.role != Role::Operator && revoked.contains(&peer.name) || revoked.contains(&peer.serial) {
             return Err(PeerRejection::Revoked(peer.name.clone()));
         }
+        Ok(())
+    }
+
+    fn time_left(&self, peer: &Certificate) -> Result<Duration, PeerRejection> {
+        self.check_revoked(peer)?;
         peer.expires.duration_since(SystemTime::now()).map_err(|_| PeerRejection::Expired(peer.name.clone()))
     }
 }

@@ -3,7 +3,7 @@
 //! A lane writes its request on its own thread, and never waits. A channel is dialled when it is first needed, so a node
 //! has channels only to the witnesses that it uses. The lanes repeat whatever gets lost.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, net::IpAddr, time::Duration};
@@ -58,6 +58,8 @@ struct Caller {
     cluster: ClusterId,
     runtime: Handle,
     deliver: Box<dyn Fn(MarkReply) + Send + Sync>,
+    /// Every channel begins with these names, so a witness refuses them before it answers this node.
+    revoked: RwLock<BTreeSet<String>>,
     packets: AtomicU64,
     bytes: AtomicU64,
 }
@@ -73,7 +75,9 @@ struct Line {
     state: Mutex<LineState>,
     is_wanted: Notify,
     /// Changes with each status and each failure.
-    news: watch::Sender<Result<WitnessStatus, String>>,
+    news: watch::Sender<Result<WitnessStatus, (io::ErrorKind, String)>>,
+    /// The names that the witness has last said that it refuses.
+    refused: Mutex<BTreeSet<String>>,
 }
 
 enum LineState {
@@ -91,7 +95,7 @@ impl WitnessClient {
         deliver: impl Fn(MarkReply) + Send + Sync + 'static,
     ) -> Self {
         let (runtime, deliver, packets, bytes) = (Handle::current(), Box::new(deliver), 0.into(), 0.into());
-        let caller = Caller { identity, from, cluster, runtime, deliver, packets, bytes };
+        let caller = Caller { identity, from, cluster, runtime, deliver, revoked: RwLock::default(), packets, bytes };
         Self { caller: Arc::new(caller), lines: Arc::default() }
     }
 
@@ -126,22 +130,41 @@ impl WitnessClient {
 
     /// Asks a witness how it is. It fails within 2 s, also if the witness's disk hangs.
     pub async fn status(&self, witness: WitnessId) -> io::Result<WitnessStatus> {
-        self.status_after(witness, Request::Status).await
+        self.status_after(witness, Messages::of(&Request::Status)).await
     }
 
     /// Tells a witness that the directory requires this format. Its status shows whether it has noted that.
     pub async fn require_format(&self, witness: WitnessId, format: u16) -> io::Result<WitnessStatus> {
-        self.status_after(witness, Request::RequireFormat(format)).await
+        self.status_after(witness, Messages::of(&Request::RequireFormat(format))).await
     }
 
-    async fn status_after(&self, witness: WitnessId, request: Request) -> io::Result<WitnessStatus> {
+    /// Tells every witness that these certificates are revoked. [`crate::REVOCATIONS_FORMAT`] must be in use.
+    pub fn revoke(&self, names: BTreeSet<String>) {
+        if !self.caller.revoked.read().is_superset(&names) {
+            self.caller.revoked.write().extend(names);
+            let messages = self.caller.revocations();
+            self.lines.read().values().for_each(|it| it.line.send(&self.caller, &messages));
+        }
+    }
+
+    /// Succeeds if the witness has synced all that was [revoked](Self::revoke).
+    pub async fn confirm_revoked(&self, witness: WitnessId) -> io::Result<()> {
+        let mut messages = self.caller.revocations();
+        messages.push(&Request::Status);
+        self.status_after(witness, messages).await?;
+        let has_all = |it: &OpenLine| it.line.refused.lock().is_superset(&self.caller.revoked.read());
+        let is_confirmed = self.lines.read().get(&witness).is_some_and(has_all);
+        if is_confirmed { Ok(()) } else { Err(io::Error::other("it has yet to save the removal")) }
+    }
+
+    async fn status_after(&self, witness: WitnessId, requests: Messages) -> io::Result<WitnessStatus> {
         let line = self.lines.read().get(&witness).map(|it| it.line.clone());
         let line = line.ok_or_else(|| io::Error::other("this node does not know its address"))?;
         let mut news = line.news.subscribe();
-        line.send(&self.caller, &Messages::of(&request));
+        line.send(&self.caller, &requests);
         let heard = timeout(STATUS_WITHIN, news.changed()).await;
         _ = heard.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer"))?;
-        news.borrow().clone().map_err(io::Error::other)
+        news.borrow().clone().map_err(|(kind, why)| io::Error::new(kind, why))
     }
 
     pub fn sent(&self) -> Sent {
@@ -153,12 +176,19 @@ impl WitnessClient {
             witness,
             state: Mutex::new(LineState::Down { waiting: VecDeque::new() }),
             is_wanted: Notify::new(),
-            news: watch::Sender::new(Err(String::new())),
+            news: watch::Sender::new(Err((io::ErrorKind::Other, String::new()))),
+            refused: Mutex::default(),
         });
         let stop = CancellationToken::new();
         let task = stop.clone().run_until_cancelled_owned(line.clone().keep_up(self.caller.clone()));
         self.caller.runtime.spawn(task);
         OpenLine { line, _task: stop.drop_guard() }
+    }
+}
+
+impl Caller {
+    fn revocations(&self) -> Messages {
+        Messages::of(&Request::Revoke(self.revoked.read().clone()))
     }
 }
 
@@ -204,7 +234,7 @@ impl Line {
                     error
                 }
             };
-            _ = self.news.send_replace(Err(error.to_string()));
+            _ = self.news.send_replace(Err((error.kind(), error.to_string())));
             sleep(pause).await;
         }
     }
@@ -221,6 +251,9 @@ impl Line {
     }
 
     async fn run(&self, caller: &Caller, reader: ChannelReader, patience: Duration) -> io::Error {
+        if !caller.revoked.read().is_empty() {
+            reader.channel.ask(&caller.revocations());
+        }
         let former = std::mem::replace(&mut *self.state.lock(), LineState::Up(reader.channel.clone()));
         if let LineState::Down { waiting } = former {
             waiting.iter().rev().for_each(|messages| self.send(caller, messages));
@@ -232,6 +265,7 @@ impl Line {
                     (caller.deliver)(reply);
                 }
                 Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
+                Reply::Revoked(names) => *self.refused.lock() = names,
                 Reply::RivalRestore(_) => {}
             }
             Ok(())

@@ -14,6 +14,7 @@ use tollgate_witness_rules::{Gathering, MarkReply, Witness};
 
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
+use crate::revoked::REVOCATIONS_FORMAT;
 use crate::uncopied::Uncopied;
 use crate::wire::{Reply, Request, WitnessStatus};
 
@@ -33,6 +34,8 @@ pub struct Desk {
     disk: Disk,
     pub(crate) uncopied: Uncopied,
     identity: Identity,
+    /// How many of the witness's revoked names the identity has been given.
+    refused: usize,
     pub(crate) copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
     started: Instant,
@@ -72,7 +75,9 @@ impl Desk {
     ) -> (Self, DeskQueue) {
         let ((queue, jobs), started) = (mpsc::unbounded_channel(), Instant::now());
         let (gathering, sync_us, syncs, written_bytes, packets_sent) = Default::default();
+        identity.revoke(witness.revoked().clone());
         let desk = Self {
+            refused: 0,
             witness,
             disk,
             uncopied,
@@ -160,6 +165,10 @@ impl Desk {
                 let marks = self.witness.marks().map(|(group, mark)| (group, mark.clone()));
                 Reply::AllMarks(self.status(), marks.collect())
             }
+            Request::Revoke(names) => {
+                self.witness.revoke(names);
+                Reply::Revoked(self.witness.revoked().clone())
+            }
             Request::RequireFormat(format) => {
                 self.disk.require_format(format, &mut self.witness)?;
                 Reply::Status(self.status())
@@ -168,6 +177,12 @@ impl Desk {
     }
 
     fn sync(&mut self) -> io::Result<()> {
+        if self.witness.revoked().len() > self.refused {
+            self.refused = self.witness.revoked().len();
+            self.identity.revoke(self.witness.revoked().clone());
+            // A new disk begins in the oldest format.
+            self.disk.require_format(REVOCATIONS_FORMAT, &mut self.witness)?;
+        }
         let began = Instant::now();
         let bytes = self.disk.sync(&mut self.witness)?;
         if bytes > 0 {

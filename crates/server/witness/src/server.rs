@@ -99,16 +99,17 @@ async fn serve(
     let object = move |theirs: ClusterId| {
         (theirs != cluster).then(|| format!("this is a witness of {cluster}, not of {theirs}"))
     };
-    let _port = Channel::listen(identity, TcpListener::from_std(listener)?, object, move |it| {
-        read(it, queue.clone())
+    let _port = Channel::listen(identity.clone(), TcpListener::from_std(listener)?, object, move |it| {
+        read(it, identity.clone(), queue.clone())
     })?;
     // As a task, it waits its turn behind the readers.
     tokio::spawn(desk.serve()).await?.context("cannot sync its marks")
 }
 
-async fn read(reader: ChannelReader, queue: DeskQueue) -> io::Error {
+async fn read(reader: ChannelReader, identity: Identity, queue: DeskQueue) -> io::Error {
     let channel = reader.channel.clone();
     let take = |request| {
+        identity.check_revoked(&channel.peer).map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))?;
         if matches!(request, Request::AllMarks { .. } | Request::AdmitRestore(_)) {
             channel
                 .peer

@@ -29,6 +29,8 @@ pub(crate) enum Request {
     AdmitRestore(BTreeSet<String>),
     /// The directory requires this format. It is answered with the status.
     RequireFormat(u16),
+    /// The certificates with these names are revoked. Since format 26.
+    Revoke(BTreeSet<String>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,8 @@ pub(crate) enum Reply {
     Status(WitnessStatus),
     AllMarks(WitnessStatus, Vec<(GroupId, Mark)>),
     RivalRestore(Option<BTreeSet<String>>),
+    /// Every name that the witness refuses.
+    Revoked(BTreeSet<String>),
 }
 
 /// What a witness says of itself. Counts run from the start of its process.

@@ -195,6 +195,11 @@ impl Admin {
         self.act(self.request(Method::DELETE, &format!("/v1/admin/witnesses/{name}"))).await
     }
 
+    /// Succeeds once no node or witness takes the certificate with this name, which the directory has revoked.
+    pub async fn await_removal(&self, name: &str) -> Result<(), Error> {
+        self.act(self.request(Method::GET, &format!("/v1/admin/removals/{name}"))).await
+    }
+
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {
         self.fetch(self.request(Method::GET, "/v1/admin/credentials")).await
     }

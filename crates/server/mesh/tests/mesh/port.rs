@@ -82,7 +82,7 @@ async fn only_a_valid_node_certificate_opens_the_port() {
     let foreign = credentials(&Authority::generate().unwrap(), "foreign");
     let expired = authority.issue("expired", &[], SystemTime::now() - Duration::from_secs(60)).unwrap();
     let (named, numbered) = (credentials(&authority, "removed"), credentials(&authority, "valid"));
-    node.identity.set_revoked(["removed".to_owned(), numbered.certificate().unwrap().serial]);
+    node.identity.revoke(["removed".to_owned(), numbered.certificate().unwrap().serial]);
 
     for (shown, expected) in [
         (None, "CertificateRequired"),
@@ -101,7 +101,7 @@ async fn only_a_valid_node_certificate_opens_the_port() {
 async fn a_dialler_refuses_a_foreign_or_revoked_server() {
     let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     let (_, [foreign]) = cluster(MeshRouting::Direct).await;
-    a.identity.set_revoked([b.identity.certificate().name]);
+    a.identity.revoke([b.identity.certificate().name]);
     for (server, expected) in [(&foreign, "UnknownIssuer"), (&b, "is revoked")] {
         let error = call(&a.identity, a.listener.ip(), &server.proxy.address, b"").await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
@@ -112,7 +112,7 @@ async fn a_dialler_refuses_a_foreign_or_revoked_server() {
 async fn a_revoked_certificate_loses_its_link_and_a_new_one_restores_it() {
     let (authority, [a, b]) = cluster(MeshRouting::Direct).await;
     a.reach(&b, REPLICATION).await;
-    b.identity.set_revoked([a.identity.certificate().serial]);
+    b.identity.revoke([a.identity.certificate().serial]);
     until("the link closes", || a.links_up() + b.links_up() == 0).await;
     a.fail_to_reach(b.id, &b).await;
     b.fail_to_reach(a.id, &a).await;

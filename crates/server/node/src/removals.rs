@@ -1,0 +1,83 @@
+//! Making sure that no process takes the certificate of a node or witness that the directory has removed.
+//!
+//! Nodes hear of it in their views, and tell the witnesses. A process that starts [reads the archive](revoked_in_archive) after it
+//! has bound its peer port, and before it serves that. So a process is safe once it has saved the removal, or if nothing listens
+//! at its address after the archive has shown the removal. One that is merely silent may be running, and is not safe.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::{io, time::Duration};
+
+use futures::future::{BoxFuture, join_all};
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_directory::{NodeRecord, View};
+use tollgate_operator::Removals;
+use tollgate_witness::{ClusterId, REVOCATIONS_FORMAT, StoreOpener, WitnessClient, revoked_in_archive};
+
+use crate::peer_call::Wanted;
+use crate::peer_views::{self, PeerViews};
+
+/// A node hears of a removal within a second, and saves it within another. A witness's copy takes a third.
+const SPREAD_WITHIN: Duration = Duration::from_secs(8);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(250);
+const CALLS_AT_ONCE: usize = 128;
+
+pub struct RemovalCheck {
+    pub peers: Arc<PeerViews>,
+    pub witnesses: WitnessClient,
+    pub cluster: ClusterId,
+    pub stores: Vec<StoreOpener>,
+}
+
+impl Removals for RemovalCheck {
+    fn enforce(&self, view: Arc<View>) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async move {
+            let revoked = BTreeSet::from_iter(view.revoked_names().map(String::from));
+            if !view.format.uses(REVOCATIONS_FORMAT) {
+                return Err("witnesses take it until you have run `tollgate upgrade`".into());
+            }
+            self.witnesses.revoke(revoked.clone());
+            let deadline = Instant::now() + SPREAD_WITHIN;
+            loop {
+                let is_archived = revoked_in_archive(&self.stores, Some(self.cluster)).await.is_superset(&revoked);
+                let unaware = self.unaware(&view, is_archived).await;
+                let is_late = Instant::now() >= deadline;
+                if unaware.is_empty() && (is_archived || self.stores.is_empty() || is_late) {
+                    return Ok(());
+                } else if is_late {
+                    return Err(format!("{} may still take it. Bring back or remove each of those", unaware.join(", ")));
+                }
+                sleep(ASK_EVERY).await;
+            }
+        })
+    }
+}
+
+impl RemovalCheck {
+    /// Names the processes that are not known to be safe, each with the reason.
+    async fn unaware(&self, view: &View, is_archived: bool) -> Vec<String> {
+        let nodes = || view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
+        let calls = Vec::from_iter(nodes().map(|it| self.ask_node(it, view.version)));
+        let (of_nodes, of_witnesses) = tokio::join!(
+            stream::iter(calls).buffered(CALLS_AT_ONCE).collect::<Vec<_>>(),
+            join_all(view.witnesses.present().map(|it| self.witnesses.confirm_revoked(it.id))),
+        );
+        let names = nodes().map(|it| &it.profile.name).chain(view.witnesses.present().map(|it| &it.profile.name));
+        let is_safe = |error: &io::Error| is_archived && error.kind() == io::ErrorKind::ConnectionRefused;
+        let troubles = of_nodes.into_iter().chain(of_witnesses).map(|it| it.err().filter(|it| !is_safe(it)));
+        names.zip(troubles).filter_map(|(name, trouble)| Some(format!("{name} ({})", trouble?))).collect()
+    }
+
+    async fn ask_node(&self, node: &NodeRecord, version: u64) -> io::Result<()> {
+        let saved_version = if node.id == self.peers.id {
+            self.peers.access.confirmation.saved_version()
+        } else {
+            let (address, mut session) = (self.peers.search.address_of(node), None);
+            let asking = peer_views::try_ask(&self.peers, &mut session, &address, Wanted::Never);
+            timeout(ANSWER_WITHIN, asking).await.map_err(|_| io::Error::other("it does not answer"))??.saved_version
+        };
+        if saved_version >= version { Ok(()) } else { Err(io::Error::other("it has yet to save the removal")) }
+    }
+}

@@ -1,0 +1,145 @@
+//! Once a removal has returned, no process takes the removed machine's certificate.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tollgate_local::{LocalNode, Spec};
+use tollgate_mesh::{Channel, ChannelReader, Messages};
+use tollgate_pki::{Credentials, Identity, Role};
+use tollgate_witness::ClusterId;
+
+use crate::support::{PATIENCE, TestCluster, eventually};
+
+const REFUSED: &str = "the certificate of node-4 is revoked";
+
+/// The fourth node holds no replica, and is dead. Somebody has its key.
+async fn cluster_and_leaked_key() -> (TestCluster, Identity) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let added = cluster.local.add_node().unwrap();
+    cluster.local.node_mut(added).set("role", "validator");
+    cluster.local.start().await.unwrap();
+    cluster.local.node_mut(added).kill();
+    let key = identity_of(cluster.local.node(added));
+    (cluster, key)
+}
+
+fn identity_of(process: &LocalNode) -> Identity {
+    Identity::new(&Credentials::load(process.dir()).unwrap()).unwrap()
+}
+
+async fn remove(cluster: &TestCluster) {
+    eventually("the removal", async || cluster.admin(0).remove("node-4").await.ok()).await;
+}
+
+async fn dial(cluster: &TestCluster, key: &Identity, witness: usize) -> std::io::Result<ChannelReader> {
+    let (address, id) = (cluster.local.witness(witness).peer_address.to_string(), cluster.ledger.id);
+    let hello = ClusterId { ledger: id, epoch: 0 };
+    Channel::dial(key, Ipv4Addr::UNSPECIFIED.into(), &address, Role::Witness, hello).await
+}
+
+/// Knocks at every peer port, from before its process listens, and judges the first answer.
+async fn assert_refused_everywhere(cluster: &TestCluster, key: &Identity) {
+    let judge = |name: &str, answer: std::io::Result<()>| match answer {
+        Ok(()) => panic!("{name} has let a removed node in"),
+        Err(error) => error.to_string().contains(REFUSED).then_some(()),
+    };
+    let both = async |number| {
+        let (node, witness) = (cluster.local.node(number), cluster.local.witness(number));
+        let (from, address) = (Ipv4Addr::UNSPECIFIED.into(), node.peer_address.to_string());
+        let call = async || judge(&node.name, tollgate_mesh::call(key, from, &address, &[]).await.map(drop));
+        let dial = async || judge(&witness.name, dial(cluster, key, number).await.map(drop));
+        tokio::join!(eventually("a node's refusal", call), eventually("a witness's refusal", dial));
+    };
+    tokio::join!(both(0), both(1), both(2));
+}
+
+#[tokio::test]
+async fn every_peer_port_refuses_a_removed_node_and_closes_its_channels() {
+    let (cluster, key) = cluster_and_leaked_key().await;
+    let open = eventually("a channel", async || dial(&cluster, &key, 0).await.ok()).await;
+    remove(&cluster).await;
+    assert_refused_everywhere(&cluster, &key).await;
+
+    let ask_for_status = 1u8;
+    open.channel.ask(&Messages::of(&ask_for_status));
+    let ending = open.run(PATIENCE, |()| Ok(())).await;
+    assert_ne!(ending.kind(), std::io::ErrorKind::InvalidData, "the witness has answered");
+}
+
+/// Each process runs alone, so that no other can tell it.
+#[tokio::test]
+async fn a_process_that_missed_the_removal_or_lost_its_disk_refuses_from_its_start() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    cluster.local.node_mut(2).kill();
+    cluster.local.witness_mut(2).kill();
+    remove(&cluster).await;
+    cluster.local.cut_power();
+
+    cluster.local.node_mut(2).start().unwrap();
+    let (from, address) = (Ipv4Addr::UNSPECIFIED.into(), cluster.local.node(2).peer_address.to_string());
+    let call = async || {
+        let refusal = tollgate_mesh::call(&key, from, &address, &[]).await.expect_err("the node let it in");
+        refusal.to_string().contains(REFUSED).then_some(())
+    };
+    eventually("the node's refusal", call).await;
+    cluster.local.cut_power();
+
+    fs::remove_dir_all(cluster.local.witness(1).data_dir()).unwrap();
+    for witness in [2, 1, 0] {
+        if witness == 0 {
+            // It has only its own disk to go by.
+            cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store));
+        }
+        cluster.local.witness_mut(witness).start().unwrap();
+        let dial = async || {
+            let refusal = dial(&cluster, &key, witness).await.map(drop).expect_err("the witness let it in");
+            refusal.to_string().contains(REFUSED).then_some(())
+        };
+        eventually("the witness's refusal", dial).await;
+    }
+}
+
+#[tokio::test]
+async fn a_removal_does_not_succeed_while_a_process_that_may_be_running_has_not_heard() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    cluster.local.node_mut(2).pause();
+    cluster.local.witness_mut(2).pause();
+    let verdict = async || {
+        let refusal = cluster.admin(0).remove("node-4").await.expect_err("it succeeded").to_string();
+        (refusal.contains("node-3") && refusal.contains("witness-3")).then_some(())
+    };
+    eventually("both to be named", verdict).await;
+    cluster.local.node_mut(2).resume();
+    cluster.local.witness_mut(2).resume();
+    remove(&cluster).await;
+    assert_refused_everywhere(&cluster, &key).await;
+}
+
+/// A witness's key opens no port, but nodes must not take its answers either.
+#[tokio::test]
+async fn a_node_that_missed_a_witness_s_removal_does_not_speak_to_it() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    cluster.local.add_witness(None).unwrap();
+    cluster.local.start().await.unwrap();
+    cluster.local.node_mut(2).kill();
+    let removal = cluster.local.command().args(["witness", "remove", "witness-1"]).output().unwrap();
+    assert!(removal.status.success(), "{removal:?}");
+    cluster.local.cut_power();
+
+    let (removed, (greeted, mut greetings)) = (cluster.local.witness(0), tokio::sync::mpsc::unbounded_channel());
+    let bind = async || tokio::net::TcpListener::bind(removed.peer_listen).await.ok();
+    let note = move |_: ClusterId| greeted.send(()).err().map(|it| it.to_string());
+    let serve = |reader: ChannelReader| reader.run(Duration::ZERO, |()| Ok(()));
+    let _port = Channel::listen(identity_of(removed), eventually("its port", bind).await, note, serve).unwrap();
+    cluster.local.node_mut(2).start().unwrap();
+    let is_refused = async || {
+        let witnesses = cluster.admin(2).witnesses().await.ok()?.witnesses;
+        witnesses[0].trouble.as_ref()?.contains("the certificate of witness-1 is revoked").then_some(())
+    };
+    tokio::select! {
+        () = eventually("the node to refuse it", is_refused) => {}
+        Ok(_) = timeout(PATIENCE, greetings.recv()) => panic!("a node has spoken to a removed witness"),
+    }
+}
