@@ -30,12 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-@pytest.mark.parametrize("scene", ["quota_is_bypassed", "quota_counts_swept_coins"])
-def test_quota_of_coins_miscounts(scene):
-    with known_bug("quota-of-coins-miscounts", SHOWN):
-        play(scene)
-
-
 def test_revoked_token_gets_answers():
     with known_bug("revoked-token-gets-answers", SHOWN):
         play("revoked_token_reads_the_ledger")

@@ -54,8 +54,10 @@ pub enum Write {
     Reserve { key: PaymentId, value: [u8; 32], client: ClientId },
     /// Sent to the shard that has prefix `at`: this is who may mint, unless it knows of a later step. The reply is its watermark.
     SetTenure { at: u32, tenure: Box<crate::Tenure> },
-    /// Made by the leader itself: the client has grown the shard by this many more coins.
+    /// Logs of format 25 have it. It changes nothing.
     Charge { client: ClientId, coins: u64 },
+    /// Made by the leader itself: this client's payment has made this coin. Since format 26.
+    NoteMaker { tag: tollgate_coins::CoinTag, amount: tollgate_payment::Amount, client: ClientId },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -149,6 +151,7 @@ impl Write {
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::Charge { .. }
+            | Self::NoteMaker { .. }
             | Self::AdvanceTime(_)
             | Self::CutSpool(_)
             | Self::TrimSpool(_) => None,

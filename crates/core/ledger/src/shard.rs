@@ -228,11 +228,9 @@ impl<H: History> Shard<H> {
     }
 
     /// Call it with [`Self::tick`].
-    pub fn set_quota(&mut self, now: Now, quota: &CoinQuota) {
+    pub fn set_quota(&mut self, quota: &CoinQuota) {
         let Some(proposer) = &mut self.proposer else { return };
-        for (client, coins) in proposer.growth.tick(self.state.coin_count(), &self.state.charges, quota) {
-            proposer.write(now, &self.state, Write::Charge { client, coins });
-        }
+        proposer.growth.tick(self.state.coin_count(), &self.state.makers, quota);
     }
 
     /// Tells a leader how slow its node and its witnesses are, so that it does not take that for a queue.

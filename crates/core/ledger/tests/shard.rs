@@ -8,6 +8,8 @@ mod contest;
 mod copies;
 #[path = "shard/full.rs"]
 mod full;
+#[path = "shard/quota.rs"]
+mod quota;
 #[path = "shard/revoked.rs"]
 mod revoked;
 #[path = "shard/spool.rs"]

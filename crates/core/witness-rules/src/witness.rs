@@ -110,7 +110,10 @@ impl Witness {
         let marks = self.marks().map(|(group, mark)| Record::Mark(group, mark.clone()));
         let restores = self.restores.iter().cloned().map(Record::Restore);
         let revoked = self.revoked.iter().cloned().map(Record::Revoked);
-        marks.chain(restores).chain(revoked).chain((self.standing == Standing::Retired).then_some(Record::Retired))
+        marks
+            .chain(restores)
+            .chain(revoked)
+            .chain((self.standing == Standing::Retired).then_some(Record::Retired))
     }
 
     pub fn marks(&self) -> impl ExactSizeIterator<Item = (GroupId, &Mark)> {

@@ -340,7 +340,12 @@ impl<'a> Parts<'a> {
             view: self.view.subscribe(),
             lanes: Box::new(self.lanes.clone()),
             tokens: self.access.clone(),
-            removals: Box::new(crate::removals::RemovalCheck { peers: self.peer_views.clone(), witnesses: self.witnesses.clone(), cluster, stores: self.config.store_openers()? }),
+            removals: Box::new(crate::removals::RemovalCheck {
+                peers: self.peer_views.clone(),
+                witnesses: self.witnesses.clone(),
+                cluster,
+                stores: self.config.store_openers()?,
+            }),
             readiness: self.progress.clone(),
             raised: self.raised.subscribe(),
             spans: self.spans.clone(),

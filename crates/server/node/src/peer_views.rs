@@ -136,7 +136,12 @@ pub async fn ask(
 }
 
 /// Like [`ask`], and says why there is no answer.
-pub async fn try_ask(peers: &PeerViews, session: &mut Option<CallSession>, address: &str, wants: Wanted) -> io::Result<ViewAnswer> {
+pub async fn try_ask(
+    peers: &PeerViews,
+    session: &mut Option<CallSession>,
+    address: &str,
+    wants: Wanted,
+) -> io::Result<ViewAnswer> {
     let ours = peers.view.current();
     let query = ViewQuery {
         ledger: peers.ledger,

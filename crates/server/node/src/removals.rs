@@ -41,13 +41,17 @@ impl Removals for RemovalCheck {
             self.witnesses.revoke(revoked.clone());
             let deadline = Instant::now() + SPREAD_WITHIN;
             loop {
-                let is_archived = revoked_in_archive(&self.stores, Some(self.cluster)).await.is_superset(&revoked);
+                let is_archived =
+                    revoked_in_archive(&self.stores, Some(self.cluster)).await.is_superset(&revoked);
                 let unaware = self.unaware(&view, is_archived).await;
                 let is_late = Instant::now() >= deadline;
                 if unaware.is_empty() && (is_archived || self.stores.is_empty() || is_late) {
                     return Ok(());
                 } else if is_late {
-                    return Err(format!("{} may still take it. Bring back or remove each of those", unaware.join(", ")));
+                    return Err(format!(
+                        "{} may still take it. Bring back or remove each of those",
+                        unaware.join(", ")
+                    ));
                 }
                 sleep(ASK_EVERY).await;
             }
@@ -64,7 +68,8 @@ impl RemovalCheck {
             stream::iter(calls).buffered(CALLS_AT_ONCE).collect::<Vec<_>>(),
             join_all(view.witnesses.present().map(|it| self.witnesses.confirm_revoked(it.id))),
         );
-        let names = nodes().map(|it| &it.profile.name).chain(view.witnesses.present().map(|it| &it.profile.name));
+        let names =
+            nodes().map(|it| &it.profile.name).chain(view.witnesses.present().map(|it| &it.profile.name));
         let is_safe = |error: &io::Error| is_archived && error.kind() == io::ErrorKind::ConnectionRefused;
         let troubles = of_nodes.into_iter().chain(of_witnesses).map(|it| it.err().filter(|it| !is_safe(it)));
         names.zip(troubles).filter_map(|(name, trouble)| Some(format!("{name} ({})", trouble?))).collect()
@@ -76,8 +81,15 @@ impl RemovalCheck {
         } else {
             let (address, mut session) = (self.peers.search.address_of(node), None);
             let asking = peer_views::try_ask(&self.peers, &mut session, &address, Wanted::Never);
-            timeout(ANSWER_WITHIN, asking).await.map_err(|_| io::Error::other("it does not answer"))??.saved_version
+            timeout(ANSWER_WITHIN, asking)
+                .await
+                .map_err(|_| io::Error::other("it does not answer"))??
+                .saved_version
         };
-        if saved_version >= version { Ok(()) } else { Err(io::Error::other("it has yet to save the removal")) }
+        if saved_version >= version {
+            Ok(())
+        } else {
+            Err(io::Error::other("it has yet to save the removal"))
+        }
     }
 }

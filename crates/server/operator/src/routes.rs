@@ -51,7 +51,10 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
-        .route("/v1/admin/removals/{name}", get(async |node: ThisNode, name| shut_out(&node, &param::<String>(name)?).await))
+        .route(
+            "/v1/admin/removals/{name}",
+            get(async |node: ThisNode, name| shut_out(&node, &param::<String>(name)?).await),
+        )
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
@@ -221,7 +224,8 @@ async fn shut_out(node: &Operator, name: &str) -> Result {
         _ => Err("this node has yet to hear of that".into()),
     };
     outcome.map(|()| StatusCode::NO_CONTENT).map_err(|why| {
-        let message = format!("{name} is removed and its certificate revoked, but {why}. Then repeat this command");
+        let message =
+            format!("{name} is removed and its certificate revoked, but {why}. Then repeat this command");
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unfinished", message).retry_after(RETRY_AFTER)
     })
 }

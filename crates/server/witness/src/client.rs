@@ -95,7 +95,8 @@ impl WitnessClient {
         deliver: impl Fn(MarkReply) + Send + Sync + 'static,
     ) -> Self {
         let (runtime, deliver, packets, bytes) = (Handle::current(), Box::new(deliver), 0.into(), 0.into());
-        let caller = Caller { identity, from, cluster, runtime, deliver, revoked: RwLock::default(), packets, bytes };
+        let caller =
+            Caller { identity, from, cluster, runtime, deliver, revoked: RwLock::default(), packets, bytes };
         Self { caller: Arc::new(caller), lines: Arc::default() }
     }
 

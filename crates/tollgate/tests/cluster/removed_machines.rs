@@ -128,11 +128,13 @@ async fn a_node_that_missed_a_witness_s_removal_does_not_speak_to_it() {
     assert!(removal.status.success(), "{removal:?}");
     cluster.local.cut_power();
 
-    let (removed, (greeted, mut greetings)) = (cluster.local.witness(0), tokio::sync::mpsc::unbounded_channel());
+    let (removed, (greeted, mut greetings)) =
+        (cluster.local.witness(0), tokio::sync::mpsc::unbounded_channel());
     let bind = async || tokio::net::TcpListener::bind(removed.peer_listen).await.ok();
     let note = move |_: ClusterId| greeted.send(()).err().map(|it| it.to_string());
     let serve = |reader: ChannelReader| reader.run(Duration::ZERO, |()| Ok(()));
-    let _port = Channel::listen(identity_of(removed), eventually("its port", bind).await, note, serve).unwrap();
+    let _port =
+        Channel::listen(identity_of(removed), eventually("its port", bind).await, note, serve).unwrap();
     cluster.local.node_mut(2).start().unwrap();
     let is_refused = async || {
         let witnesses = cluster.admin(2).witnesses().await.ok()?.witnesses;

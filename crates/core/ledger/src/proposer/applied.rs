@@ -32,6 +32,7 @@ impl Proposer {
                 self.apply_step(now, state, step, summary.range);
             });
         });
+        self.growth.take_unlogged().into_iter().for_each(|write| self.write(now, state, write));
         if state.ledger_time() != time {
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
                 self.take_read(state, caller, read);
@@ -107,9 +108,7 @@ impl Proposer {
                 }
                 self.grant(&sender, claim, watermark);
             }
-            (Step::Commit(_), ShardReply::Accepted) => {
-                self.growth.note_accepted(sender.client, state.coin_count())
-            }
+            (Step::Commit(commit), ShardReply::Accepted) => self.growth.note_accepted(sender.client, commit),
             _ => {}
         }
         sender.caller.reply(&mut self.replies, reply);

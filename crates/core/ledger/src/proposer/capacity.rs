@@ -6,6 +6,7 @@
 
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{MAX_OUTPUTS, Payment};
+use tollgate_topology::IdRange;
 
 use crate::ShardState;
 
@@ -21,6 +22,12 @@ impl Ceiling {
     pub fn update(&mut self, is_full: bool, coin_count: u64) {
         self.0 = is_full.then(|| self.0.unwrap_or(u64::MAX).min(coin_count + HEADROOM_COINS));
     }
+}
+
+/// How many coins the payment adds to its home, which has this range.
+pub(super) fn growth(range: IdRange, payment: &Payment) -> u64 {
+    let freed_here = payment.inputs().filter(|input| range.contains(&input.coin.payment)).count();
+    u64::from(payment.output_count()).saturating_sub(freed_here as u64)
 }
 
 pub(crate) struct Capacity {
@@ -39,8 +46,7 @@ impl Capacity {
 
     pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {
         let Ceiling(Some(ceiling)) = self.ceiling else { return true };
-        let freed_here = payment.inputs().filter(|input| state.range().contains(&input.coin.payment)).count();
-        let growth = u64::from(payment.output_count()).saturating_sub(freed_here as u64);
+        let growth = growth(state.range(), payment);
         let fits = state.coin_count() + self.queued_outputs + growth <= ceiling;
         growth == 0 || (fits && payment.output_count() <= payment.input_count())
     }

@@ -483,9 +483,7 @@ impl Proposer {
             }
             Write::Commit { payment, .. }
                 if !self.capacity.admits(state, payment)
-                    || !self
-                        .growth
-                        .admits(*client, payment, || state.coin_count() + self.capacity.queued_outputs) =>
+                    || !self.growth.admits(*client, payment, state.range(), &state.makers) =>
             {
                 return Some(RetryReason::LedgerFull);
             }

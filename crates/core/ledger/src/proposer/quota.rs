@@ -1,60 +1,86 @@
-//! Keeping one client from filling the ledger.
+//! Keeping some clients from filling the ledger for the others.
 //!
-//! A coin does not say who made it. So a client is charged for each coin by which it takes the shard beyond the most that it has
-//! held. Payments that only make up for spent coins cost nothing, however many there are. The leader logs the charges in
-//! lumps, so that they outlast it.
+//! A client **accounts for** the unspent coins that its payments have made, which the shard's state [estimates](Makers). So a
+//! coin stops counting when anybody spends it, and a move takes the count along.
+//!
+//! A fifth of the clients' room is divided equally into **reserves**. A client is within its quota until it has used its reserve.
+//! After that it is over if it accounts for four times what is free, or if the others' reserves need all that is free.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tollgate_payment::Payment;
-use tollgate_topology::ClientId;
+use tollgate_payment::{MAX_OUTPUTS, Payment};
+use tollgate_topology::{ClientId, IdRange};
 
-/// A charge is logged when it reaches this many coins. A leader's smaller ones are lost with it.
-const LUMP_COINS: u64 = 1024;
+use super::capacity::growth;
+use crate::{Write, state::Makers, step::CommitStep};
+
+/// A client may account for this many times as much as is still free.
+const QUOTA_PER_FREE_COIN: u64 = 4;
+/// A smaller count could be the sample's chance.
+const MIN_RESERVE_COINS: u64 = 2 * MAX_OUTPUTS as u64;
+/// How many more coins a client that is over its quota may bring from other shards. A sweep brings one.
+const HEADROOM_COINS: u64 = 8 * MAX_OUTPUTS as u64;
 
 /// What a shard allows just now.
 #[derive(Debug, Default)]
 pub struct CoinQuota {
     /// It applies only to these.
-    pub clients: BTreeSet<ClientId>,
-    /// One of them that is charged for this many percent of the shard's coins may not grow it further.
-    pub percent: u64,
+    pub clients: Arc<BTreeSet<ClientId>>,
+    /// By how many percent the shard could grow, if all the node's shards did.
+    pub room_percent: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Growth {
-    /// The most coins that the shard has held under this leader, from its first tick on.
-    peak: Option<u64>,
-    unlogged: BTreeMap<ClientId, u64>,
-    over_quota: BTreeSet<ClientId>,
+    clients: Arc<BTreeSet<ClientId>>,
+    unlogged: Vec<Write>,
+    /// The clients that are over their quota, and the most coins for which each may come to account.
+    ceilings: BTreeMap<ClientId, u64>,
 }
 
 impl Growth {
-    /// The client's payment has left the shard with this many coins.
     #[inline]
-    pub fn note_accepted(&mut self, client: ClientId, coins: u64) {
-        if let Some(peak) = self.peak.as_mut().filter(|peak| **peak < coins) {
-            *self.unlogged.entry(client).or_default() += coins - std::mem::replace(peak, coins);
+    pub fn note_accepted(&mut self, client: ClientId, CommitStep { payment, outputs, .. }: &CommitStep) {
+        for (output, &tag) in payment.outputs_in_place().zip(*outputs) {
+            if Makers::is_sampled(tag) && self.clients.contains(&client) {
+                self.unlogged.push(Write::NoteMaker { tag, amount: output.amount(), client });
+            }
         }
     }
 
-    #[inline]
-    pub fn admits(&self, client: ClientId, payment: &Payment, coins: impl FnOnce() -> u64) -> bool {
-        let added = payment.output_count().saturating_sub(payment.input_count());
-        added == 0 || !self.over_quota.contains(&client) || Some(coins() + u64::from(added)) <= self.peak
+    pub fn take_unlogged(&mut self) -> Vec<Write> {
+        std::mem::take(&mut self.unlogged)
     }
 
-    /// Returns the charges to log.
-    pub fn tick(
-        &mut self,
-        coins: u64,
-        logged: &BTreeMap<ClientId, u64>,
-        quota: &CoinQuota,
-    ) -> Vec<(ClientId, u64)> {
-        self.peak.get_or_insert(coins);
-        let is_over =
-            |client: &ClientId| logged.get(client).is_some_and(|&it| 100 * it >= quota.percent * coins);
-        self.over_quota = quota.clients.iter().copied().filter(is_over).collect();
-        self.unlogged.extract_if(.., |_, coins| *coins >= LUMP_COINS).collect()
+    #[inline]
+    pub fn admits(&self, client: ClientId, payment: &Payment, range: IdRange, makers: &Makers) -> bool {
+        let Some(&ceiling) = self.ceilings.get(&client) else { return true };
+        let growth = growth(range, payment);
+        let fits = makers.coins_of(client) + growth <= ceiling;
+        growth == 0 || (fits && payment.output_count() <= payment.input_count())
+    }
+
+    /// The shard holds this many `coins`.
+    pub fn tick(&mut self, coins: u64, makers: &Makers, quota: &CoinQuota) {
+        self.clients = quota.clients.clone();
+        let (free, former) =
+            (coins.saturating_mul(quota.room_percent) / 100, std::mem::take(&mut self.ceilings));
+        // Nobody can be over then.
+        if free > coins / QUOTA_PER_FREE_COIN || self.clients.is_empty() {
+            return;
+        }
+        let limited = makers.clients().filter(|client| quota.clients.contains(client));
+        let counts = Vec::from_iter(limited.map(|client| (client, makers.coins_of(client))));
+        let (room, clients) =
+            (free + counts.iter().map(|(_, made)| made).sum::<u64>(), self.clients.len() as u64);
+        let reserve = room / (QUOTA_PER_FREE_COIN + 1) / clients;
+        let reserved = reserve * clients - counts.iter().map(|&(_, made)| made.min(reserve)).sum::<u64>();
+        let is_over = |&(_, made): &(ClientId, u64)| {
+            made >= reserve.max(MIN_RESERVE_COINS) && (made >= QUOTA_PER_FREE_COIN * free || free <= reserved)
+        };
+        let ceiling =
+            |(client, made)| (client, former.get(&client).copied().unwrap_or(made + HEADROOM_COINS));
+        self.ceilings = counts.into_iter().filter(is_over).map(ceiling).collect();
     }
 }

@@ -10,7 +10,7 @@ use super::reservations::Reservation;
 use super::{ShardState, Totals};
 use crate::{Ticket, spool::SpoolPiece, step::ClaimStep};
 
-/// Claims, abort records, revoked clients or reservations in one piece.
+/// Claims, abort records, revoked clients, reservations or makers in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,7 +22,10 @@ enum StateChunk {
     Spool(SpoolPiece),
     Revoked(Vec<ClientId>),
     Reserved(Vec<Reservation>),
+    /// Checkpoints of format 25 have it. It is skipped.
     Charges(Vec<(ClientId, u64)>),
+    /// Since format 26.
+    Makers(Vec<(CoinTag, ClientId)>),
 }
 
 impl StateChunk {
@@ -48,9 +51,9 @@ impl<H: History> ShardState<H> {
         let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
         let reserved = self.reservations.capture();
         let reserved = reserved.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Reserved(rows.to_vec()));
-        let charges = Vec::from_iter(self.charges.clone());
-        let charges = charges.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Charges(rows.to_vec()));
-        let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(charges);
+        let makers = self.makers.capture();
+        let makers = makers.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Makers(rows.to_vec()));
+        let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(makers);
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -75,7 +78,10 @@ impl<H: History> ShardState<H> {
             StateChunk::Aborts(rows) => {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
-            StateChunk::Charges(rows) => self.charges.extend(rows),
+            StateChunk::Charges(_) => {}
+            StateChunk::Makers(rows) => {
+                rows.into_iter().for_each(|(tag, client)| self.makers.note_made(tag, client))
+            }
             StateChunk::Revoked(rows) => self.revoked.extend(rows),
             StateChunk::Reserved(rows) => self.reservations.restore(rows),
             StateChunk::Coins(coins) => self.coins.restore(&coins),

@@ -2,17 +2,16 @@
 
 use std::{iter::repeat_with, time::Duration};
 
-use tollgate_ledger::{CoinQuota, Op, ShardReply, Write};
+use tollgate_ledger::{Op, ShardReply, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey, RetryReason};
-use tollgate_topology::ClientId;
 
 use crate::support::{TestLeader, commit, ticket};
 
-const FULL: Option<ShardReply> = Some(ShardReply::Busy(RetryReason::LedgerFull));
-const ACCEPTED: Option<ShardReply> = Some(ShardReply::Accepted);
+pub const FULL: Option<ShardReply> = Some(ShardReply::Busy(RetryReason::LedgerFull));
+pub const ACCEPTED: Option<ShardReply> = Some(ShardReply::Accepted);
 /// The shard has the IDs below this prefix.
-const END: u32 = 1 << 31;
+pub const END: u32 = 1 << 31;
 
 /// `count` coins that are worth `sum` together.
 fn outputs(count: usize, sum: u64) -> Vec<Output> {
@@ -20,15 +19,15 @@ fn outputs(count: usize, sum: u64) -> Vec<Output> {
     amounts.map(|it| Output { owner: PublicKey([1; 32]), amount: Amount::new(it).unwrap() }).collect()
 }
 
-struct FullShard {
-    leader: TestLeader,
+pub struct FullShard {
+    pub leader: TestLeader,
     /// Unspent coins on this shard.
-    coins: Vec<Input>,
+    pub coins: Vec<Input>,
     nonce: u64,
 }
 
 impl FullShard {
-    fn with_coins(thousands: usize) -> Self {
+    pub fn with_coins(thousands: usize) -> Self {
         let mut shard = Self { leader: TestLeader::new(), coins: Vec::new(), nonce: 0 };
         shard.leader.shard.split(END);
         for _ in 0..thousands {
@@ -56,7 +55,7 @@ impl FullShard {
         self.leader.call(commit)
     }
 
-    fn commit(&mut self, here: usize, elsewhere: u16, made: usize) -> Op {
+    pub fn commit(&mut self, here: usize, elsewhere: u16, made: usize) -> Op {
         let mut parent = [0xff; 32];
         parent[24..].copy_from_slice(&self.nonce.to_be_bytes());
         let (owner, amount) = (PublicKey([1; 32]), Amount::new(10).unwrap());
@@ -74,7 +73,7 @@ impl FullShard {
     }
 
     /// The replica follows for a while, and then leads with nothing left of its earlier term.
-    fn elect_again(&mut self) {
+    pub fn elect_again(&mut self) {
         self.leader.shard.lead(Duration::ZERO, false);
         self.leader.wait(50);
         self.leader.shard.lead(Duration::ZERO, true);
@@ -153,29 +152,4 @@ fn a_shard_that_is_split_off_a_full_one_is_full_from_the_start() {
     shard.leader.shard.lead(Duration::ZERO, true);
     let dust = shard.commit(1, 1000, 2000);
     assert_eq!(shard.leader.call(dust), FULL);
-}
-
-#[test]
-fn a_quota_stops_only_the_client_that_grew_the_shard_and_outlasts_its_leader() {
-    let (mut leader, [hoarder, other]) = (TestLeader::new(), [1, 2].map(ClientId));
-    let quota = CoinQuota { clients: [hoarder, other].into(), percent: 50 };
-    let mut nonces = 0..;
-    let mut add = |leader: &mut TestLeader, client, count: usize| {
-        for _ in 0..2 {
-            leader.shard.set_quota(Duration::ZERO, &quota);
-            leader.round();
-        }
-        leader.client = client;
-        leader.call(commit(
-            &Draft::mint(nonces.next().unwrap(), outputs(count, count as u64)).seal().unwrap(),
-            1,
-        ))
-    };
-    assert_eq!(add(&mut leader, hoarder, 2000), ACCEPTED);
-    assert_eq!([hoarder, other].map(|client| add(&mut leader, client, 1)), [FULL, ACCEPTED]);
-
-    let mut next = TestLeader::new();
-    leader.shard.begin_capture();
-    std::iter::from_fn(|| leader.shard.capture_piece(1 << 20)).for_each(|it| next.shard.restore_piece(&it));
-    assert_eq!([hoarder, other].map(|client| add(&mut next, client, 1)), [FULL, ACCEPTED]);
 }
