@@ -30,16 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-def test_revoked_token_gets_answers():
-    with known_bug("revoked-token-gets-answers", SHOWN):
-        play("revoked_token_reads_the_ledger")
-
-
-def test_repeated_revoke_hits_a_new_token():
-    with known_bug("repeated-revoke-hits-a-new-token", SHOWN):
-        play("revoke_repeat_hits_new_token")
-
-
 @pytest.mark.parametrize("scene", ["unseen_witness_restart", "one_cut_link_stops_repairs"])
 def test_one_cut_link_is_believed(scene):
     with known_bug("one-cut-link-is-believed", SHOWN):

@@ -33,5 +33,4 @@ that is usually empty, which was not timed. Each revoked token takes four bytes 
 ## What is left
 
 - Statuses, metrics and alarms were left open to the token, until [nodes took their lease from these logs](lease-from-any-shard.md).
-- A `revoke` that has failed is not finished by itself.
 - The simulator sends no `Revoke`.

@@ -54,6 +54,10 @@ pub enum DirectoryCommand {
     Rotate(RotationStep),
     /// Takes a step of a raise. The sender has found every node and witness ready for it.
     RaiseFormat(ClusterFormat),
+    /// Like [`Self::Revoke`], but the name stays taken, so that a repeat cannot mean another token. Since format 26.
+    BeginRevoke(String),
+    /// Frees the name of the revoked token with this hash. Since format 26.
+    EndRevoke([u8; 32]),
 }
 
 impl DirectoryCommand {
@@ -68,7 +72,7 @@ impl DirectoryCommand {
         let suffices =
             |scope: &Scope| matches!((scope, &**command), (Scope::Admin, _) | (Scope::View, Self::Status));
         let is_giver = |it: &Credential| it.token_sha256 == *token_sha256 && it.scopes.iter().any(suffices);
-        if view.credentials.iter().any(is_giver) { Ok(command) } else { Err(CommandError::Revoked) }
+        if view.valid_credentials().any(is_giver) { Ok(command) } else { Err(CommandError::Revoked) }
     }
 
     /// What is asked for, whoever asks.

@@ -87,17 +87,24 @@ pub(crate) fn command(
             }
             vec![Fact::Credential(credential.name.clone(), Some(credential.clone()))]
         }
-        DirectoryCommand::Revoke(name) => {
+        DirectoryCommand::Revoke(name) | DirectoryCommand::BeginRevoke(name) => {
             let hash =
                 state.token_to_revoke(name).ok_or_else(|| CommandError::UnknownCredential(name.clone()))?;
             let Some(credential) = view.credential(name) else { return Ok(DirectoryEntry::default()) };
             // With only admins that expire, the cluster would have none, now or later, and nobody could issue one.
-            let admins = view.credentials.iter().filter(|other| other.scopes.contains(&Scope::Admin));
+            let admins = view.valid_credentials().filter(|other| other.scopes.contains(&Scope::Admin));
             if admins.filter(|admin| admin.expires_unix_s.is_none()).eq([credential]) {
                 return Err(CommandError::LastAdmin);
             }
             // An update may end between the two, and no view should lack the credential without having its hash.
-            vec![Fact::Revoked(hash), Fact::Credential(name.clone(), None)]
+            let freed =
+                matches!(command, DirectoryCommand::Revoke(_)).then(|| Fact::Credential(name.clone(), None));
+            [Fact::Revoked(hash)].into_iter().chain(freed).collect()
+        }
+        DirectoryCommand::EndRevoke(hash) => {
+            let revoked =
+                view.credentials.iter().filter(|it| it.token_sha256 == *hash && view.revoked.contains(hash));
+            revoked.map(|it| Fact::Credential(it.name.clone(), None)).collect()
         }
         DirectoryCommand::Configure(settings) => match settings.zero() {
             Some(name) => return Err(CommandError::Zero(name.into())),

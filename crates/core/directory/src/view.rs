@@ -24,6 +24,7 @@ pub struct View {
     pub nodes: Vec<NodeRecord>,
     pub shards: RangeMap,
     pub directory: Route,
+    /// One that is revoked stays here, and keeps its name, until a `revoke` has succeeded.
     pub credentials: Vec<Credential>,
     /// The hash of every token that has been revoked.
     pub revoked: BTreeSet<[u8; 32]>,
@@ -118,6 +119,10 @@ impl View {
             removed.filter(|node| self.namesakes(node).next().is_none()).map(|node| &*node.profile.name);
         let witnesses = self.witnesses.all.iter().filter(|it| it.lifecycle == WitnessLifecycle::Removed);
         nodes.chain(witnesses.map(|witness| &*witness.profile.name))
+    }
+
+    pub fn valid_credentials(&self) -> impl Iterator<Item = &Credential> {
+        self.credentials.iter().filter(|credential| !self.revoked.contains(&credential.token_sha256))
     }
 
     pub fn credential(&self, name: &str) -> Option<&Credential> {

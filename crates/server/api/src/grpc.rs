@@ -19,7 +19,7 @@ use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
-use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
+use crate::{Caller, Denied, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
 const HEALTH_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The largest payment, and its framing.
@@ -158,9 +158,13 @@ impl Grpc {
         Ok(self.service.authorize(token(request), Scope::Pay)?)
     }
 
-    /// The same, for a call that is also open to readers of the feed.
+    /// The same, for a call that is also open to readers of the feed. No shard need see it, so the node must be sure itself.
     fn payer_or_reader<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
-        self.service.authorize(token(request), Scope::Feed).or_else(|_| self.payer(request))
+        let authorize = |scope| self.service.authorize_reader(token(request), scope);
+        match authorize(Scope::Feed) {
+            Err(Denied::ScopeMissing(_)) => Ok(authorize(Scope::Pay)?),
+            judged => Ok(judged?),
+        }
     }
 }
 

@@ -236,6 +236,7 @@ impl<'a> Parts<'a> {
         ));
         if config.secure {
             tokio::spawn(crate::lease::keep(access.clone(), lanes.clone(), view.subscribe()));
+            tokio::spawn(crate::tokens::finish_revocations(self.id, access.clone()));
             tokio::spawn(voters::follow_voters(peer_views.clone()));
         }
         let profile = config.profile(&identity.certificate().name);

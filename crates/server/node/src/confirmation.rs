@@ -8,7 +8,7 @@
 //!
 //! | what is asked for | needs |
 //! | --- | --- |
-//! | payments, their statuses and records, the feed, the audit, traces and the list of credentials | a shard's lease |
+//! | payments, their statuses and records, the ledger's details and leaders, the feed, the audit, traces and the list of credentials | a shard's lease |
 //! | metrics, alarms and the status | that, or a majority that has vouched within [`LEASE`], or a signature by `ca.key` |
 //! | a command that goes through the directory | the same, and the directory judges the token again |
 //! | abandoning witnesses, or rebuilding shards | none of this, but [a signature](tollgate_pki::Challenge) by `ca.key` |
@@ -17,12 +17,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tollgate_directory::View;
 use tollgate_operator::Certainty;
+use tollgate_process::Stopwatch;
 use tollgate_topology::NodeId;
 
 use crate::lease::{LEASE, Lease};
@@ -48,7 +49,7 @@ struct State {
 
 #[derive(Clone, Copy)]
 pub struct Answer {
-    pub asked_at: Instant,
+    pub asked_at: Stopwatch,
     pub saved_version: u64,
     pub vouches: bool,
 }
@@ -109,7 +110,7 @@ impl Confirmation {
             return true;
         }
         let (view, state) = (self.view.borrow().clone(), self.state.borrow());
-        let own = Answer { asked_at: Instant::now(), saved_version: state.saved_version, vouches };
+        let own = Answer { asked_at: Stopwatch::start(), saved_version: state.saved_version, vouches };
         let counts = |answer: Answer| answer.asked_at.elapsed() < LEASE && counts(answer);
         let answer_of = |voter| if voter == self.me { Some(own) } else { state.answers.get(&voter).copied() };
         view.directory.membership.has_quorum(|voter| answer_of(voter).is_some_and(counts))

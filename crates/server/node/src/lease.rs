@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tollgate_directory::View;
 use tollgate_lane::{Op, Read, ShardReply, Tally};
 use tollgate_payment::PaymentId;
+use tollgate_process::Stopwatch;
 use tollgate_topology::ClientId;
 
 use crate::lanes::Lanes;
@@ -30,7 +31,7 @@ const QUESTIONS_AT_ONCE: usize = 64;
 #[derive(Default)]
 pub struct Lease {
     /// When the last question began that a shard has answered, and a prefix of that shard.
-    last: Mutex<Option<(Instant, u32)>>,
+    last: Mutex<Option<(Stopwatch, u32)>>,
     /// The banned clients that shards are known to have logged. The view may ban more, such as those from before an upgrade.
     logged: Mutex<BTreeSet<ClientId>>,
 }
@@ -70,7 +71,7 @@ pub async fn keep(access: Arc<Access>, lanes: Lanes, view: watch::Receiver<Arc<V
 }
 
 async fn renew(access: Arc<Access>, lanes: Lanes, prefix: u32) -> Option<()> {
-    let (asked, mut at, lanes) = (Instant::now(), PaymentId([0; 32]), &lanes);
+    let (asked, mut at, lanes) = (Stopwatch::start(), PaymentId([0; 32]), &lanes);
     at.0[..4].copy_from_slice(&prefix.to_be_bytes());
     let ask = |first, last| async move {
         match lanes.ask_shard(ClientId(0), Op::Read(Read::Revocations { at, first, last })).await? {

@@ -122,7 +122,7 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
 
 /// A token's credential never changes. Tokens' hashes are random, so their XOR tells two sets apart.
 fn credentials_digest(view: &View) -> [u8; 32] {
-    view.credentials.iter().fold([0; 32], |sum, it| std::array::from_fn(|at| sum[at] ^ it.token_sha256[at]))
+    view.valid_credentials().fold([0; 32], |sum, it| std::array::from_fn(|at| sum[at] ^ it.token_sha256[at]))
 }
 
 /// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.

@@ -1,5 +1,7 @@
 //! Judging tokens: by the keyring, and by how sure the node is that its keyring is current.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, join_all};
@@ -9,7 +11,7 @@ use tollgate_api::{Caller, Denied, Scope};
 use tollgate_directory::View;
 use tollgate_lane::Tally;
 use tollgate_operator::{Certainty, Tokens};
-use tollgate_topology::{ClientId, GroupId};
+use tollgate_topology::{ClientId, GroupId, NodeId};
 
 use crate::confirmation::Confirmation;
 use crate::lanes::Lanes;
@@ -40,6 +42,17 @@ impl Access {
 
     pub fn ban_client(&self, client: ClientId) {
         self.keyring.write().ban([client]);
+    }
+
+    /// The error is a shard that has not logged it.
+    async fn log_revocation(&self, token_sha256: [u8; 32]) -> Result<(), GroupId> {
+        let view = self.confirmation.view.borrow().clone();
+        let shards =
+            view.shards.routes().iter().map(|it| self.lanes.revoke(client_of(&token_sha256), it.range));
+        join_all(shards)
+            .await
+            .into_iter()
+            .try_for_each(|it| it.map_err(|prefix| view.shards.route(prefix).group))
     }
 
     /// The revoked clients, if the node [vouches](crate::confirmation) for them.
@@ -73,6 +86,24 @@ impl Access {
     }
 }
 
+/// Has every shard log the revocations whose command has failed. Each member of the directory does so.
+pub async fn finish_revocations(id: NodeId, access: Arc<Access>) {
+    let mut finished = BTreeSet::new();
+    loop {
+        tokio::time::sleep(LEASE).await;
+        let view = access.confirmation.view.borrow().clone();
+        if view.directory.membership.on(id).is_none() {
+            continue;
+        }
+        for hash in view.credentials.iter().map(|it| it.token_sha256).filter(|it| view.revoked.contains(it)) {
+            if !finished.contains(&hash) && access.log_revocation(hash).await.is_ok() {
+                finished.insert(hash);
+                tracing::info!("every shard has logged a revocation");
+            }
+        }
+    }
+}
+
 impl Tokens for Access {
     fn are_required(&self) -> bool {
         self.confirmation.requires_tokens
@@ -102,16 +133,11 @@ impl Tokens for Access {
     }
 
     fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>> {
-        let view = self.confirmation.view.borrow().clone();
         Box::pin(async move {
             if !self.are_required() {
                 return Ok(());
             }
-            let shards =
-                view.shards.routes().iter().map(|it| self.lanes.revoke(client_of(&token_sha256), it.range));
-            for outcome in join_all(shards).await {
-                outcome.map_err(|prefix| view.shards.route(prefix).group)?;
-            }
+            self.log_revocation(token_sha256).await?;
             tokio::time::sleep(LEASE).await;
             Ok(())
         })

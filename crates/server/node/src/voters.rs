@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
+use tollgate_process::Stopwatch;
 use tollgate_topology::NodeId;
 
 use crate::confirmation::Answer;
@@ -40,7 +41,7 @@ async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
         let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
         let address =
             peers.view.current().node(voter).map(|it| peers.search.address_of(it)).unwrap_or_default();
-        let asked_at = Instant::now();
+        let asked_at = Stopwatch::start();
         let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
         if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {

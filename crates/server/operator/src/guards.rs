@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, extract::Request};
 use tollgate_admin_api::{CHALLENGE_HEADER, PROOF_HEADER, request_statement};
 use tollgate_api::{ApiError, Denied, bearer_token};
 
-use crate::handles::{Certainty, Tokens};
+use crate::handles::Certainty;
 use crate::operator::Operator;
 use crate::routes::directory_unavailable;
 
@@ -16,7 +16,7 @@ type Result = std::result::Result<Response, ApiError>;
 
 /// Goes outside the check of the token, so that the node takes a token that was issued while it was down.
 /// If nothing can confirm the token, its bearer must also sign a challenge with `ca.key`.
-pub async fn if_confirmed(State(node): State<Arc<Operator>>, request: Request, next: Next) -> Result {
+pub async fn if_confirmed(Extension(node): Extension<Arc<Operator>>, request: Request, next: Next) -> Result {
     let proof = request.headers().get(PROOF_HEADER).and_then(|it| it.to_str().ok());
     let statement = request_statement(request.method().as_str(), request.uri().path());
     let is_proven = proof.is_some_and(|it| node.challenge.redeem(&node.identity, &statement, it));
@@ -33,8 +33,8 @@ pub async fn if_confirmed(State(node): State<Arc<Operator>>, request: Request, n
 }
 
 /// For what a revoked admin must not read, even if the directory's voters are on old disks.
-pub async fn if_leased(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
-    let knows_enough = tokens.wait_until(Certainty::Leased).await;
-    tokens.authenticate(bearer_token(request.headers()))?;
+pub async fn if_leased(Extension(node): Extension<Arc<Operator>>, request: Request, next: Next) -> Result {
+    let knows_enough = node.tokens.wait_until(Certainty::Leased).await;
+    node.tokens.authenticate(bearer_token(request.headers()))?;
     if knows_enough { Ok(next.run(request).await) } else { Err(Denied::Unconfirmed.into()) }
 }

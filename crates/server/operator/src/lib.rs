@@ -26,6 +26,6 @@ pub use handles::{AdminLanes, Certainty, Readiness, Removals, Tokens};
 pub use operator::{Gauges, Operator};
 pub use restartable::{CLOSE_BEHIND, sound_replicas};
 pub use roll_call::own_report;
-pub use routes::router;
+pub use routes::{router, routes};
 pub use traces::{RecentSpans, start_export};
 pub use witnesses::WitnessProbe;

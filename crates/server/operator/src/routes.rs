@@ -5,9 +5,9 @@ use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::from_fn;
 use axum::routing::{delete, get, post, put};
-use axum::{Json, Router, response::IntoResponse};
+use axum::{Extension, Json, Router, response::IntoResponse};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
     AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, FormatRaise, Issued, Issuers, LostNodes,
@@ -17,7 +17,7 @@ use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
-    RotationStep, Settings, WitnessError, WitnessLifecycle, WitnessStatus,
+    RotationStep, Settings, View, WitnessError, WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::{PaymentId, Rotation};
@@ -31,6 +31,8 @@ use crate::restartable::Restart;
 use crate::{audit, coalesce, console, guards, issuers, restartable, roll_call, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The first format in which a revoked credential can keep its name.
+const KEPT_NAMES_FORMAT: u16 = 26;
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
 
 type ThisNode = State<Arc<Operator>>;
@@ -39,12 +41,19 @@ type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
-    let leased = from_fn_with_state(node.tokens.clone(), guards::if_leased);
+    let console = console::router(node.index_url.clone());
+    routes().layer(Extension(node.clone())).with_state(node).merge(console)
+}
+
+/// All but the console's files.
+pub fn routes() -> Router<Arc<Operator>> {
+    let leased = from_fn(guards::if_leased);
     let for_viewers = coalesce::route("/v1/admin/roll-call", get(take_roll_call))
         .route("/v1/admin/status", get(status))
         .route("/v1/node/alarms", get(alarms))
         .route("/console/chart", crate::chart::route());
     let for_admins = Router::new()
+        .route("/v1/admin/challenge", get(challenge))
         .route("/v1/admin/upgrade", post(raise_format))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/issuers", get(list_issuers).post(rotate))
@@ -68,15 +77,12 @@ pub fn router(node: Arc<Operator>) -> Router {
     let guarded = require(Scope::Admin, for_admins)
         .merge(require(Scope::View, for_viewers))
         .merge(require(Scope::Metrics, for_monitoring));
-    let guarded = guarded.route_layer(from_fn_with_state(node.clone(), guards::if_confirmed));
+    let guarded = guarded.route_layer(from_fn(guards::if_confirmed));
     // These are needed when nothing can confirm a token, so they go by a proof of `ca.key`.
-    let last_resorts = Router::new()
-        .route("/v1/admin/challenge", get(challenge))
-        .route(AbandonWitnesses::PATH, post(abandon))
-        .route(LostNodes::PATH, post(rebuild));
+    let last_resorts =
+        Router::new().route(AbandonWitnesses::PATH, post(abandon)).route(LostNodes::PATH, post(rebuild));
     let unconfirmed = require(Scope::Admin, last_resorts);
-    let console = console::router(node.index_url.clone());
-    guarded.merge(unconfirmed).merge(for_all).with_state(node).merge(console)
+    guarded.merge(unconfirmed).merge(for_all)
 }
 
 async fn alive(node: ThisNode) -> Result<&'static str> {
@@ -301,7 +307,7 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
         expires_unix_s,
         rate_limit,
     };
-    Json(node.view.borrow().credentials.iter().cloned().map(describe).collect())
+    Json(node.view.borrow().valid_credentials().cloned().map(describe).collect())
 }
 
 async fn issue(
@@ -326,17 +332,28 @@ async fn issue(
     let token = new_dated_token(&node.view.borrow());
     let credential =
         Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
-    order(&node, &headers, DirectoryCommand::Issue(credential)).await?;
-    Ok(Json(Issued { name, token }))
+    let is_revoked =
+        |view: &View| view.credential(&name).is_some_and(|it| view.revoked.contains(&it.token_sha256));
+    match give(&node, &headers, DirectoryCommand::Issue(credential)).await {
+        Ok(_) => Ok(Json(Issued { name, token })),
+        Err(taken @ CommandError::NameTaken(_)) if is_revoked(&node.view.borrow()) => {
+            let message = format!(
+                "{taken} until `tollgate credential revoke {name}` has succeeded. Repeat that, or choose another name"
+            );
+            Err(ApiError::new(StatusCode::CONFLICT, "refused", message))
+        }
+        Err(refusal) => Err(refused(refusal)),
+    }
 }
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    order(&node, &headers, DirectoryCommand::Revoke(param(name)?)).await
-}
-
-async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
-    let reply = give(node, headers, command).await.map_err(refused)?;
-    let CommandReply::Revoked { version, token_sha256 } = reply else { return Ok(StatusCode::NO_CONTENT) };
+    let (name, keeps_name) = (param(name)?, node.view.borrow().format.uses(KEPT_NAMES_FORMAT));
+    let command =
+        if keeps_name { DirectoryCommand::BeginRevoke(name) } else { DirectoryCommand::Revoke(name) };
+    let reply = give(&node, &headers, command).await.map_err(refused)?;
+    let CommandReply::Revoked { version, token_sha256 } = reply else {
+        unreachable!("{reply:?} answers another command")
+    };
     if let Err(shard) = node.tokens.enforce_revocation(token_sha256).await {
         let message = format!(
             "the credential is revoked, but shard {shard} has yet to log that, so it may still pay there through a node \
@@ -352,7 +369,15 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
             "the credential is revoked, but that has yet to be saved by most of the directory's members";
         return Err(directory_unavailable(message));
     }
+    // An error would invite a repeat, although the name may be free. If it is not, `issue` says what to do.
+    if keeps_name && let Err(error) = node.lanes.command(DirectoryCommand::EndRevoke(token_sha256)).await {
+        tracing::warn!(%error, "a revoked credential may have kept its name");
+    }
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
+    give(node, headers, command).await.map(|_| StatusCode::NO_CONTENT).map_err(refused)
 }
 
 /// Gives a command to the directory, and logs who gave it and what came of it.

@@ -5,6 +5,7 @@ pub mod limits;
 mod log_queue;
 mod logging;
 mod parent;
+mod stopwatch;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::time::{Duration, SystemTime};
@@ -18,6 +19,7 @@ pub use self::build::{Build, note_required_format, offered_formats};
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 pub use self::parent::end_with_parent;
+pub use self::stopwatch::Stopwatch;
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
 /// supersede each other in turn.

@@ -111,3 +111,32 @@ async fn alarms_are_served_while_the_witnesses_are_down() {
     let alarms = cluster.admin(0).own_alarms().await.unwrap();
     assert!(alarms.iter().any(|it| it.kind == AlarmKind::AwaitingWitnesses), "{alarms:?}");
 }
+
+#[tokio::test]
+async fn a_failed_revocation_keeps_its_name_and_reaches_the_shards_by_itself() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+    let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
+    let status = eventually("the cluster to settle", is_settled).await;
+    let voters = &status.directory.voters;
+    let shard = status.shards.iter().find(|it| it.voters.iter().all(|node| !voters.contains(node))).unwrap();
+    let admin = cluster.admin(number(&voters[0]));
+    let listed =
+        async || admin.credentials().await.ok().map(|all| all.into_iter().find(|it| it.name == "client"));
+    let wanted = eventually("the list", listed).await.unwrap();
+
+    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).pause());
+    let verdict =
+        async || Some(code(admin.revoke("client").await)).filter(|it| it == "ok" || it == "no_majority");
+    assert_eq!(eventually("a verdict", verdict).await, "no_majority");
+    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).resume());
+    let log = || cluster.local.node(number(&voters[0])).log_tail(10_000);
+    let issue = async || Some(code(admin.issue(&wanted).await)).filter(|it| it == "ok" || it == "refused");
+    assert_eq!(eventually("a verdict", issue).await, "refused", "a repeat would revoke the new token");
+    eventually("the shards", async || log().contains("every shard has logged a revocation").then_some(()))
+        .await;
+    assert_eq!(eventually("a verdict", issue).await, "refused");
+    assert!(eventually("the list", listed).await.is_none());
+
+    let reissue = async || admin.revoke("client").await.ok().and(admin.issue(&wanted).await.ok());
+    eventually("the name to be free", reissue).await;
+}

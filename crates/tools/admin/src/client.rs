@@ -172,7 +172,12 @@ impl Admin {
 
     /// What this node wants signed with the next last resort. `None` in a cluster that is not secure.
     pub async fn challenge(&self) -> Result<Option<String>, Error> {
-        self.fetch(self.request(Method::GET, "/v1/admin/challenge")).await
+        let response = self.request(Method::GET, "/v1/admin/challenge").send().await?;
+        // A node that cannot confirm the token gives the challenge with its refusal.
+        match response.headers().get(CHALLENGE_HEADER).and_then(|it| it.to_str().ok()) {
+            Some(challenge) => Ok(Some(challenge.into())),
+            None => Ok(check(response).await?.json().await?),
+        }
     }
 
     /// Abandons witnesses, or gives up lost nodes. It needs no directory, but a secure cluster needs its `authority`.

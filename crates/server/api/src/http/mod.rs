@@ -24,7 +24,7 @@ use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, R
 use self::submission::{Batch, Submission};
 use crate::auth::{Payer, bearer_token};
 use crate::meter::{Meter, SENDING_TOO_MUCH};
-use crate::{ApiError, Service};
+use crate::{ApiError, Scope, Service};
 
 /// About what each payment of a batch holds until the last is decided, even one that took 15 bytes and is malformed.
 const BYTES_PER_OUTCOME: usize = 256;
@@ -94,9 +94,11 @@ enum Failures {
     (status = 200, body = LedgerReply, description = "Only `time` ever changes."),
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
+    (status = 503, body = ApiError, description = "The node cannot tell whether the credential is revoked. Ask again."),
 ))]
-async fn get_ledger(_: Payer, State(service): Node) -> Json<LedgerReply> {
-    Json(LedgerReply::new(service.ledger(), service.issuer()))
+async fn get_ledger(headers: HeaderMap, State(service): Node) -> Result<Json<LedgerReply>, ApiError> {
+    service.authorize_reader(bearer_token(&headers), Scope::Pay)?;
+    Ok(Json(LedgerReply::new(service.ledger(), service.issuer())))
 }
 
 /// Submit a payment, and wait for the verdict

@@ -4,7 +4,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, request::Parts};
@@ -12,6 +11,7 @@ use tollgate_admission::refusal_of_unknown;
 use tollgate_api::{ApiError, Denied, Scope, bearer_token};
 use tollgate_index_store::{Database, Layout, Snapshot, State};
 use tollgate_payment::{Address, PublicKey};
+use tollgate_process::Stopwatch;
 use tollgate_proto::v1::{Access, access::Level};
 
 use super::waiting::not_complete;
@@ -97,8 +97,8 @@ impl Caller {
     }
 
     async fn access(&self) -> Result<Access, tollgate_client::Error> {
-        let (Api { grants, client, .. }, now) = (&*self.api, Instant::now());
-        if let Some(access) = grants.get(self.token_sha256, self.owner, now) {
+        let (Api { grants, client, .. }, now) = (&*self.api, Stopwatch::start());
+        if let Some(access) = grants.get(self.token_sha256, self.owner, Stopwatch::elapsed) {
             return Ok(access);
         }
         let access = client.lasting_access(self.token_sha256, self.owner).await?;

@@ -4,10 +4,11 @@
 //! So no grant outlasts a revocation that has been acknowledged.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_payment::PublicKey;
+use tollgate_process::Stopwatch;
 use tollgate_proto::v1::{Access, access::Level};
 
 /// A token's hash, and an owner or all of them.
@@ -15,24 +16,32 @@ type Subject = (Option<[u8; 32]>, Option<PublicKey>);
 
 /// It keeps no refusal, so the cluster's credentials bound its size.
 #[derive(Default)]
-pub(super) struct Grants(Mutex<HashMap<Subject, (Access, Instant)>>);
+pub(super) struct Grants(Mutex<HashMap<Subject, (Access, Stopwatch)>>);
 
 impl Grants {
-    pub fn get(&self, token: Option<[u8; 32]>, owner: PublicKey, now: Instant) -> Option<Access> {
+    pub fn get(
+        &self,
+        token: Option<[u8; 32]>,
+        owner: PublicKey,
+        age: impl Fn(&Stopwatch) -> Duration,
+    ) -> Option<Access> {
         let grants = self.0.lock();
-        let held = |owner| grants.get(&(token, owner)).filter(|(_, until)| now < *until);
+        let held = |owner| grants.get(&(token, owner)).filter(|(access, asked)| age(asked) < life(access));
         held(None).or(held(Some(owner))).map(|(access, _)| *access)
     }
 
-    pub fn note(&self, token: Option<[u8; 32]>, owner: PublicKey, asked: Instant, access: Access) {
+    pub fn note(&self, token: Option<[u8; 32]>, owner: PublicKey, asked: Stopwatch, access: Access) {
         let (Level::Owner | Level::Reader) = access.level() else { return };
         let mut grants = self.0.lock();
         if grants.len() == grants.capacity() {
-            grants.retain(|_, (_, until)| asked < *until);
+            grants.retain(|_, (access, asked)| asked.elapsed() < life(access));
         }
-        let until = asked + Duration::from_millis(access.holds_for_ms.into());
-        grants.insert((token, (!access.is_for_every_owner).then_some(owner)), (access, until));
+        grants.insert((token, (!access.is_for_every_owner).then_some(owner)), (access, asked));
     }
+}
+
+fn life(access: &Access) -> Duration {
+    Duration::from_millis(access.holds_for_ms.into())
 }
 
 #[cfg(test)]
@@ -41,7 +50,7 @@ mod tests {
 
     #[test]
     fn a_grant_holds_only_for_its_token_its_owners_and_its_time() {
-        let (grants, asked) = (Grants::default(), Instant::now());
+        let (grants, asked) = (Grants::default(), Stopwatch::start());
         let ([shop, auditor, new], [own, other]) =
             ([1, 2, 3].map(|it| Some([it; 32])), [[1; 32], [2; 32]].map(PublicKey));
         let access = |level: Level, is_for_every_owner| Access {
@@ -56,7 +65,7 @@ mod tests {
         let after = |ms| {
             let subjects = [(shop, own), (shop, other), (auditor, other), (new, own)];
             subjects.map(|(token, owner)| {
-                grants.get(token, owner, asked + Duration::from_millis(ms)).map(|it| it.level())
+                grants.get(token, owner, |_| Duration::from_millis(ms)).map(|it| it.level())
             })
         };
         assert_eq!(after(99), [Some(Level::Owner), None, Some(Level::Reader), None]);
