@@ -19,6 +19,14 @@ groups:
         annotations:
           summary: A shard or the directory has no leader that Prometheus can reach.
 
+      # The other rules need metrics, which a node refuses once it reaches neither a shard nor the directory.
+      - alert: TollgateManyNodesDown
+        expr: avg(up{job="tollgate"}) <= 0.5 or absent(up{job="tollgate"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Half of the nodes or more give no metrics, so payments are probably failing.
+
       - alert: TollgateClaimsStuck
         expr: tollgate_oldest_claim_seconds > 10
         for: 1m
@@ -27,11 +35,22 @@ groups:
           summary: "A coin on {{ $labels.instance }} has been unavailable for {{ $value | humanizeDuration }}."
 
       - alert: TollgateLedgerFull
-        expr: sum(rate(tollgate_responses_total{reason="ledger_full"}[1m])) > 0
+        expr: |
+          sum(rate(tollgate_responses_total{reason="ledger_full"}[1m])) > 0
+            and max(max_over_time(tollgate_full[2m])) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: A node is out of memory for coins or of disk for its spools, and payments are told to retry.
+
+      - alert: TollgateQuotaReached
+        expr: |
+          sum(rate(tollgate_responses_total{reason="ledger_full"}[1m])) > 0
+            unless max(max_over_time(tollgate_full[2m])) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Some token has used up its quota of coins, and its payments that add coins are told to retry.
 
       - alert: TollgateOverloaded
         expr: |

@@ -64,8 +64,6 @@ def test_look_ups_blame_a_sound_archive():
 @pytest.mark.parametrize(
     "scene",
     [
-        "outage_raises_no_critical_alert",
-        "quota_fires_critical_alert",
         "false_no_witness_quorum",
         "never_ready_after_a_new_disk",
     ],

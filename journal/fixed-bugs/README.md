@@ -196,6 +196,7 @@
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
+- [With most nodes down, no critical alert fired](outage-raised-no-critical-alert.md)
 - [Many quiet groups make the log tens of times larger than its entries](outlines-outpace-copying.md)
 - [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
 - [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
@@ -220,6 +221,7 @@
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
+- [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)

@@ -28,6 +28,8 @@ pub struct LaneStats {
     pub slow_handovers: u64,
     /// Whether the lane has had no update from the directory yet, or none for a while.
     pub is_directory_silent: bool,
+    /// Whether the node's memory or disk makes its shards refuse payments.
+    pub is_full: bool,
     /// The witnesses that this lane has lately asked.
     pub witnesses: Vec<WitnessContact>,
     pub replicas: Vec<ReplicaStats>,

@@ -129,6 +129,11 @@ impl Snapshot {
             "How late the node's threads run, plus how long a sync takes",
             slowness_s,
         )?;
+        page.gauge(
+            "full",
+            "Whether its memory or disk makes shards refuse payments",
+            self.lanes.is_full.into(),
+        )?;
         page.gauge("memory_bytes", "Resident memory of the process", stats.rss_bytes)?;
         page.gauge(
             "memory_limit_bytes",

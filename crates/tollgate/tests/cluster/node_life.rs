@@ -105,6 +105,7 @@ async fn data_of_another_version_is_refused_and_left_alone() {
 async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
     let mut cluster = TestCluster::start_as(Spec::new(1)).await;
     let coins = cluster.coins(2).await;
+    assert!(cluster.admin(0).metrics().await.unwrap().contains("\ntollgate_full 0\n"));
     cluster.local.node_mut(0).set("memory_limit", "1MiB");
     cluster.local.node_mut(0).restart().unwrap();
     cluster.local.wait_until_ready().await.unwrap();
@@ -116,6 +117,7 @@ async fn a_node_at_its_memory_limit_refuses_more_coins_and_serves_the_rest() {
             .then_some(())
     };
     eventually("a refusal", is_refused).await;
+    assert!(cluster.admin(0).metrics().await.unwrap().contains("\ntollgate_full 1\n"));
     cluster.accept_all(&[cluster.spend(&coins)]).await;
 }
 

@@ -56,6 +56,7 @@ impl Lanes {
             all.tasks += lane.tasks;
             all.slow_handovers += lane.slow_handovers;
             all.is_directory_silent |= lane.is_directory_silent;
+            all.is_full |= lane.is_full;
             all.refusals += lane.refusals;
             all.replicas.extend(lane.replicas);
             all.witnesses.extend(lane.witnesses);
