@@ -12,9 +12,8 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 
 | fault | more |
 | --- | --- |
-| By default the issuer is its own recovery owner, and its key lies beside `admin.token`. | [manual](../docs/policies.md) |
 | A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
-| A node that is paused with its clock serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
+| A node that is paused with both its clocks serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
 | A client that knows the issuer's policy and a set's name can delay its import. | [entry](decisions/issuer-rotation.md) |
 
 ## Stops and delays

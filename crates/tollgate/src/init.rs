@@ -1,11 +1,13 @@
 //! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
+use tollgate_directory::{Genesis, machine_of};
+use tollgate_payment::{Address, Appointment, Issuer, Ledger, LedgerId, PublicKey, Rotation, SecretKey};
 use tollgate_pki::write_private;
 use toml::Table;
 
@@ -16,6 +18,9 @@ use crate::new_cluster::{ClusterArgs, NewCluster};
 
 /// Holds the ledger's ID until `init` has succeeded. A store that has the ID keeps it for good, so a repeat needs the same.
 const UNFINISHED: &str = ".unfinished-init";
+
+/// It lies outside the admin's folder, which is in daily use.
+const RECOVERY_KEY: &str = "recovery.key";
 
 const EXAMPLES: &str = r#"Examples:
   tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north \
@@ -54,6 +59,10 @@ pub struct Args {
     /// The address or public key that may mint and redeem [default: a new one, saved as admin/issuer.key]
     #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key)]
     issuer: Option<Address>,
+    /// The address that alone may replace the issuer [default: a new one, saved as recovery.key for you to take offline.
+    /// On one machine, or with --issuer, it is the issuer]
+    #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key, conflicts_with = "issuer")]
+    recovery: Option<Address>,
     /// For measurements only: encode every payment for the archive and then throw it away, for the ledger's whole life
     #[arg(long, hide = true, conflicts_with_all = ["archive", "archive_mirror"])]
     discard_all_payment_records: bool,
@@ -72,7 +81,12 @@ pub fn run(args: Args) -> Result<()> {
     let issuer = args.issuer.map_or_else(|| SecretKey::from_seed(&issuer_seed).public(), |address| address.0);
     let id = earlier_id.unwrap_or_else(|| LedgerId::new(SystemTime::now(), rand::random()));
     let usual_stores = (!args.discard_all_payment_records).then(Table::new);
-    let cluster = NewCluster::lay_out(&args.cluster, Ledger { id, issuer }, usual_stores)?;
+    let mut cluster = NewCluster::lay_out(&args.cluster, Ledger { id, issuer }, usual_stores)?;
+    let needs_recovery_key = args.issuer.or(args.recovery).is_none() && !is_on_one_machine(&cluster.genesis);
+    let recovery_seed = needs_recovery_key.then(rand::random::<[u8; 32]>);
+    let recovery =
+        recovery_seed.map(|seed| SecretKey::from_seed(&seed).public()).or(args.recovery.map(|it| it.0));
+    cluster.genesis.first_rotation = recovery.map(|it| appoint(id, &issuer_seed, it)).transpose()?;
     block_on(cluster.check_stores())?;
     tollgate_durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
     write_text(&unfinished, &id.to_string())?;
@@ -80,12 +94,41 @@ pub fn run(args: Args) -> Result<()> {
 
     let explanation = cluster.explain(out)?;
     cluster.write(out)?;
+    if let Some(seed) = recovery_seed {
+        write_private(&out.join(RECOVERY_KEY), &format!("{}\n", hex::encode(seed)))?;
+    }
     if args.issuer.is_none() {
         write_private(&admin.join("issuer.key"), &format!("{}\n", hex::encode(issuer_seed)))?;
     }
     fs::remove_file(&unfinished).and_then(|()| tollgate_durable::sync_name(&unfinished))?;
     println!("Formed {explanation}");
+    if needs_recovery_key {
+        let key = out.join(RECOVERY_KEY);
+        println!(
+            "\nMove {} off this machine now, and keep copies. Only it can replace a stolen issuer.key.",
+            key.display()
+        );
+    }
     Ok(())
+}
+
+/// Such a cluster is for trying things out.
+fn is_on_one_machine(genesis: &Genesis) -> bool {
+    let nodes = genesis.nodes.iter().map(|it| &it.profile.peer_address);
+    let witnesses = genesis.witnesses.all.iter().map(|it| &it.profile.peer_address);
+    BTreeSet::from_iter(nodes.chain(witnesses).map(|it| machine_of(it))).len() == 1
+}
+
+/// A rotation that holds from the ledger's beginning, and changes only the recovery owner.
+fn appoint(ledger: LedgerId, issuer_seed: &[u8; 32], recovery: PublicKey) -> Result<Rotation> {
+    ensure!(!recovery.is_weak(), "--recovery names a weak key, for which anybody can sign");
+    let issuer = Issuer::from(&SecretKey::from_seed(issuer_seed));
+    let appointment = Appointment { number: 1, issuer: issuer.owner(), recovery };
+    Ok(Rotation {
+        appointment,
+        proof: issuer.prove(&ledger, &appointment.digest()).encode(),
+        since_us: Some(0),
+    })
 }
 
 fn read_unfinished(path: &Path) -> Result<Option<LedgerId>> {

@@ -23,7 +23,7 @@ const LANE_KEYS: usize = 240;
 
 /// What every founding node is given before its first start. It never changes. It holds a secret, so only
 /// nodes may see it: one that joins later gets it from the directory.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Genesis {
     pub ledger: Ledger,
     /// Every shard keeps its coins under tags made with this.
@@ -52,6 +52,8 @@ pub struct Genesis {
     pub founding_rosters: FoundingRosters,
     /// Set if a restore has founded the cluster. Its founding shards then begin with what their nodes load from the archive.
     pub restored: Option<Restored>,
+    /// Names a new ledger's recovery owner, and keeps its issuer. A restored ledger has none. Since format 26.
+    pub first_rotation: Option<Rotation>,
     /// The format in which the cluster began.
     pub format: u16,
 }
@@ -127,6 +129,7 @@ impl Genesis {
             witness_disks: Vec::new(),
             founding_rosters: FoundingRosters::new(),
             restored: None,
+            first_rotation: None,
             format: FORMAT,
         })
     }
@@ -181,8 +184,14 @@ impl Genesis {
             settings: self.settings,
             witnesses: self.witnesses.clone(),
             rotations: Rotations {
-                all: self.restored.iter().flat_map(|it| it.rotations.clone()).collect(),
-                is_unfinished: false,
+                all: self
+                    .restored
+                    .iter()
+                    .flat_map(|it| it.rotations.clone())
+                    .chain(self.first_rotation.clone())
+                    .collect(),
+                // The nodes have yet to archive it.
+                is_unfinished: self.first_rotation.is_some(),
             },
             format: ClusterFormat::at(self.format),
         }

@@ -15,6 +15,7 @@ mod command;
 mod decide;
 mod directory;
 mod genesis;
+mod genesis_bytes;
 mod giving_up;
 mod horizon;
 mod message;

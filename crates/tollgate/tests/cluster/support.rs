@@ -45,10 +45,16 @@ impl TestCluster {
     }
 
     pub async fn start_with_shards(shards: usize, spec: Spec) -> Self {
+        Self::start_by(&["init"], shards, spec).await
+    }
+
+    pub async fn start_by(init: &[&str], shards: usize, spec: Spec) -> Self {
         let binary = env!("CARGO_BIN_EXE_tollgate").into();
-        let mut local =
-            LocalCluster::temporary(Spec { binary, shards: Some(shards), cores_per_node: Some(2), ..spec })
-                .unwrap();
+        let mut local = LocalCluster::temporary_by(
+            Spec { binary, shards: Some(shards), cores_per_node: Some(2), ..spec },
+            |dir, spec| LocalCluster::create_by(dir, spec, init),
+        )
+        .unwrap();
         let mut network = Network::default();
         for node in local.nodes().iter().chain(local.witnesses()).filter(|_| local.spec().proxied) {
             network.proxy(node.peer_address, node.peer_listen).await.unwrap();

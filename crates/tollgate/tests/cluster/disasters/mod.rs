@@ -11,6 +11,7 @@ mod mishaps;
 mod mistaken_start;
 mod old_archives;
 mod one_history;
+mod recovery_owner;
 mod stores;
 mod under_load;
 mod wallets;
