@@ -127,6 +127,7 @@
 - [The index did not work on a drill](index-on-a-drill.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
 - [Just after a rotation, a command was told the old issuer, and the guide's test failed now and then](issuer-just-after-a-rotation.md)
+- [The admin's folder was enough to take a ledger for good](issuer-was-its-own-recovery.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [Damage to `archive-checked` went unnoticed if it left the file well formed](known-stores-without-a-checksum.md)
@@ -222,6 +223,7 @@
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
+- [A token's quota of coins was miscounted both ways](quota-of-coins-miscounts.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)
@@ -241,6 +243,8 @@
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
+- [Witnesses let a removed node in](removed-node-is-let-in.md)
+- [Repeating a failed `revoke` revoked the name's new token](repeated-revoke-hits-a-new-token.md)
 - [A store that had passed its comparison was not a whole archive](replaced-store-was-not-whole.md)
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](replay-misses-spooled-payments.md)
 - [A replay made no progress while a few calls to the stores failed](replay-on-a-flaky-store.md)
@@ -289,6 +293,7 @@
 - [A revoked admin was served by directory voters on old disks, while no shard answered](revoked-admin-beside-old-disks.md)
 - [A revoked admin can declare nodes lost at a node that has missed the revocation](revoked-admin-may-rebuild.md)
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
+- [A revoked token still got some answers](revoked-token-gets-answers.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
 - [The Rust client's payments expired after its machine had slept](rust-client-after-a-sleep.md)

@@ -21,12 +21,8 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
-- [A token's quota of coins is miscounted both ways](quota-of-coins-miscounts.md)
 - [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
-- [A removed node is still let in](removed-node-is-let-in.md)
-- [Repeating a failed `revoke` revokes the name's new token](repeated-revoke-hits-a-new-token.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
-- [A revoked token still gets some answers](revoked-token-gets-answers.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
