@@ -25,7 +25,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
-| A stray file among a node's own stops it at every start, with "the disk failed". | |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | A database of the index that falls silent stalls the others once, for 10 s. | [manual](../docs/balances.md) |
 | No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |

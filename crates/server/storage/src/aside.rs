@@ -65,7 +65,7 @@ pub(crate) fn link(from: &Path, to: &Path) -> Result<()> {
         return link(from, to).and_then(|()| dir::sync_parent(to));
     }
     dir::create(to)?;
-    for path in dir::list(from)? {
+    for path in dir::own_files(from)? {
         link(&path, &to.join(path.file_name().expect("a listed file has a name")))?;
     }
     dir::sync(to)

@@ -112,7 +112,7 @@ impl Checkpoints {
             if is_new && !dir::exists(&list)? { None } else { Some(listed(data_dir)?) };
         let groups: HashMap<_, _> = groups.map(|group| (path_of(dir, group), group)).collect();
         let mut by_group = HashMap::new();
-        for path in dir::list(dir)? {
+        for path in dir::own_files(dir)? {
             let Some(&group) = groups.get(&path) else {
                 fs::remove_file(&path).at(&path)?;
                 continue;

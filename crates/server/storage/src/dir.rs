@@ -44,6 +44,12 @@ pub fn list(dir: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).at(dir)
 }
 
+/// Those entries of a folder of files that may be the node's own. Other programs leave folders and hidden files there.
+pub fn own_files(dir: &Path) -> Result<Vec<PathBuf>> {
+    let is_hidden = |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+    Ok(list(dir)?.into_iter().filter(|path| !is_hidden(path) && !path.is_dir()).collect())
+}
+
 /// The size of the files in `dir`, leaving out any that cannot be read just now.
 pub fn size_bytes(dir: &Path) -> u64 {
     list(dir).unwrap_or_default().iter().flat_map(fs::metadata).map(|file| file.len()).sum()

@@ -101,7 +101,7 @@ impl Pages {
     /// Deletes the pages that no checkpoint names: replaying the log brings them back.
     pub fn open(dir: &Path, needed: Vec<(PageSet, Range<u64>)>) -> Result<Self> {
         let pages = Self::at(dir);
-        for folder in dir::list(dir)? {
+        for folder in dir::list(dir)?.into_iter().filter(|it| is_of_a_group(it)) {
             if !needed.iter().any(|(set, _)| pages.folder(set.group) == folder) {
                 fs::remove_dir_all(&folder).at(&folder)?;
             }
@@ -154,7 +154,7 @@ impl Pages {
         if !folder.try_exists().at(&folder)? {
             return Ok(());
         }
-        for path in dir::list(&folder)? {
+        for path in dir::own_files(&folder)? {
             match path.file_name().and_then(|name| name.to_str()?.strip_prefix(&prefix)?.parse().ok()) {
                 Some(number) if keep(number) => {}
                 _ => fs::remove_file(&path).at(&path)?,
@@ -185,4 +185,12 @@ impl Pages {
     fn path(&self, set: PageSet, number: u64) -> PathBuf {
         self.folder(set.group).join(format!("{}-{number}", set.snapshots))
     }
+}
+
+/// Whether the name is one that a group's folder could have.
+fn is_of_a_group(folder: &Path) -> bool {
+    let parts = folder.file_name().and_then(|name| name.to_str()?.split_once('-'));
+    parts.is_some_and(|(first, lane_key)| {
+        u32::from_str_radix(first, 16).is_ok() && lane_key.parse::<u8>().is_ok()
+    })
 }

@@ -172,3 +172,30 @@ async fn a_node_that_restarts_while_its_partner_is_down_needs_no_operator() {
     }
     cluster.assert_spent(&coins).await;
 }
+
+fn litter(folder: &std::path::Path) {
+    let entries = Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
+    entries.iter().filter(|it| it.is_dir()).for_each(|it| litter(it));
+    for name in ["lost+found", ".snapshot"] {
+        fs::create_dir(folder.join(name)).unwrap();
+    }
+    for name in [".DS_Store", "notes.txt", ".snapshot/daily"] {
+        fs::write(folder.join(name), "stray").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn stray_files_and_folders_stop_no_node_witness_or_store() {
+    let mut cluster = TestCluster::start_as(crate::archive::spec(&[])).await;
+    let coins = cluster.coins(30).await;
+    cluster.wait_until_archived().await;
+    cluster.local.cut_power();
+    cluster.local.processes().for_each(|it| litter(&it.data_dir()));
+    cluster.local.archive_dirs().iter().for_each(|it| litter(it));
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&coins).await;
+    cluster.wait_until_archived().await;
+    cluster.via(0).payment(coins[0].coin.payment).await.unwrap();
+    let audit = cluster.local.command().args(["audit", "--offline"]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+}

@@ -121,7 +121,7 @@ impl HistoryStore {
         // A killed process may have renamed the manifest without syncing the directory.
         dir::sync(dir)?;
         let named: HashSet<_> = runs.iter().map(|&number| run::path_of(dir, number)).collect();
-        for path in dir::list(dir)? {
+        for path in dir::own_files(dir)? {
             if path != manifest_path && !named.contains(&path) {
                 fs::remove_file(&path).at(&path)?;
             }
