@@ -1,6 +1,6 @@
 //! Deciding when a node that has started may serve clients, and when it is ready.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,8 +34,8 @@ pub enum NodeStage {
     CatchingUp,
     /// It validates payments, but some of its replicas wait for other nodes.
     Waiting,
-    /// All of its replicas have caught up. It then stays ready whatever happens to other nodes. Otherwise one
-    /// failing shard would make a load balancer remove every node.
+    /// All of its replicas have caught up. It is then ready while any shard lets it serve tokens. If it needed them all,
+    /// one failing shard would make a load balancer remove every node.
     Ready,
     Stopping,
 }
@@ -108,8 +108,20 @@ impl Progress {
     fn is_being_rebuilt(&self) -> bool {
         let view = self.view.borrow().clone();
         let is_lost = |id| id != self.id && view.node(id).is_some_and(|it| it.profile.name == self.name);
-        let is_short =
-            |voters: Vec<NodeId>| voters.len() < self.replication.into() || voters.into_iter().any(is_lost);
+        let zone_of = |id| view.node(id).map(|it| &it.profile.zone);
+        // A group whose missing voter belongs in another zone has lost some other disk.
+        let has_room = |voters: &[NodeId]| {
+            let neighbours = voters.iter().filter(|&&id| zone_of(id) == zone_of(self.id)).count();
+            let zones = BTreeSet::from_iter(
+                view.nodes
+                    .iter()
+                    .filter(|it| it.profile.role.hosts_shards() && !it.lifecycle.is_retired())
+                    .map(|it| &it.profile.zone),
+            );
+            let wanted = usize::from(self.replication);
+            voters.len() < wanted && !voters.contains(&self.id) && neighbours * zones.len() < wanted
+        };
+        let is_short = |voters: Vec<NodeId>| has_room(&voters) || voters.into_iter().any(is_lost);
         view.nodes.iter().any(|it| is_lost(it.id))
             && view.routes().any(|route| is_short(route.membership.voters().map(|it| it.node).collect()))
     }
@@ -135,14 +147,18 @@ impl Readiness for Progress {
     }
 
     fn is_ready(&self) -> bool {
-        self.stage() == NodeStage::Ready && self.is_alive()
+        self.stage() == NodeStage::Ready && self.is_alive() && self.access.is_current()
     }
 
     fn why_not_ready(&self) -> BoxFuture<'_, Option<String>> {
         Box::pin(async {
             match self.stage() {
                 _ if !self.is_alive() => Some("a lane of the node is stuck".into()),
-                NodeStage::Ready => None,
+                NodeStage::Ready if self.access.is_current() => None,
+                NodeStage::Ready => Some(
+                    "no shard answers the node, so it can serve no token. It may be cut off or removed"
+                        .into(),
+                ),
                 NodeStage::Loading => Some("the node is reading its replicas from disk".into()),
                 NodeStage::CatchingUp | NodeStage::Waiting => Some(self.explain_wait().await),
                 NodeStage::Stopping => Some("the node is stopping".into()),

@@ -53,7 +53,7 @@ pub async fn take(node: &Operator) -> RollCall {
         node.witnesses.survey(&view.witnesses),
     );
 
-    let (mut nodes, mut alarms) = (Vec::new(), witnesses::alarms(&witnesses));
+    let (mut nodes, mut alarms) = (Vec::new(), Vec::new());
     let (mut led, mut reported) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
     for (NodeRecord { id, profile, .. }, answer) in
         own.into_iter().zip([Ok(report)]).chain(others.into_iter().zip(answers))
@@ -82,6 +82,7 @@ pub async fn take(node: &Operator) -> RollCall {
         nodes.push(CalledNode { id: *id, name, zone, formats, trouble });
     }
     alarms.extend(reported.into_values().flat_map(|it| it.into_iter().take(REPORTED_ALARMS_OF_A_KIND)));
+    alarms.extend(witnesses::alarms(&witnesses, &alarms, &[]));
     alarms.sort_by_key(|alarm| alarm.kind);
     nodes.sort_by_key(|it| it.id);
     let shards = view.shards.routes();

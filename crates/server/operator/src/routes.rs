@@ -119,7 +119,9 @@ async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus
     let asking = ask_status(&node, by_admin(&node, &headers, DirectoryCommand::Status));
     let (status, witnesses) = tokio::join!(asking, survey_witnesses(&node));
     let mut status = ClusterStatus { witnesses, ..status? };
-    status.alarms.extend(witnesses::alarms(&status.witnesses));
+    let rosters = Vec::from_iter(status.groups().map(|it| &it.witnesses[..]));
+    let of_witnesses = witnesses::alarms(&status.witnesses, &status.alarms, &rosters);
+    status.alarms.extend(of_witnesses);
     status.alarms.extend(witnesses::uneven_trios(&node.view.borrow()));
     status.alarms.sort_by_key(|alarm| alarm.kind);
     Ok(Json(status))
@@ -149,7 +151,7 @@ fn explain_silence(node: &Operator) -> String {
 async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
     let (view, name) = (node.view.borrow().clone(), node.identity.certificate().name);
     let mut alarms = roll_call::own_report(node.id, &name, &view, &*node.lanes, &node.raised).await.alarms;
-    alarms.extend(witnesses::alarms(&survey_witnesses(&node).await));
+    alarms.extend(witnesses::alarms(&survey_witnesses(&node).await, &alarms, &[]));
     alarms.sort_by_key(|alarm| alarm.kind);
     Json(alarms)
 }

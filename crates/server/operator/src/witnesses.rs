@@ -78,23 +78,28 @@ fn describe(status: tollgate_witness::WitnessStatus) -> Result<WitnessProcess, S
 }
 
 /// One alarm for each trio that has no quorum, and one for each witness that is down.
-pub fn alarms(witnesses: &[WitnessStatus]) -> Vec<Alarm> {
+///
+/// Others may have stood in for a trio's members. So it counts only if one of the `raised` alarms says that a group waits for its
+/// witnesses, and the groups' `rosters`, if any are known, do not all have a majority up.
+pub fn alarms(witnesses: &[WitnessStatus], raised: &[Alarm], rosters: &[&[WitnessId]]) -> Vec<Alarm> {
     let mut trios: BTreeMap<u32, Vec<&WitnessStatus>> = BTreeMap::new();
     for witness in witnesses {
         if let WitnessLifecycle::Active { trio } = witness.lifecycle {
             trios.entry(trio).or_default().push(witness);
         }
     }
-    let spares = witnesses.iter().filter(|it| it.up && it.lifecycle == WitnessLifecycle::Spare).count();
+    let is_stopped = |roster: &&[WitnessId]| {
+        2 * witnesses.iter().filter(|it| !it.up && roster.contains(&it.id)).count() > roster.len()
+    };
+    let does_any_wait = raised.iter().any(|it| it.kind == AlarmKind::AwaitingWitnesses)
+        && (rosters.is_empty() || rosters.iter().any(is_stopped));
     let no_quorum = |(trio, members): (u32, Vec<&WitnessStatus>)| {
         let down = Vec::from_iter(members.iter().filter(|it| !it.up).map(|it| &*it.profile.name));
         let message = format!(
             "trio {trio} has no quorum, so its groups commit nothing. Start {} with the disks that they had",
             down.join(", ")
         );
-        // Spares may have taken their seats. If not, the groups themselves say that they wait.
-        (2 * down.len().saturating_sub(spares) > members.len())
-            .then_some((AlarmKind::NoWitnessQuorum, message))
+        (does_any_wait && 2 * down.len() > members.len()).then_some((AlarmKind::NoWitnessQuorum, message))
     };
     let down = |WitnessStatus { profile, trouble, .. }: &WitnessStatus| {
         let (name, zone, trouble) = (&profile.name, &profile.zone, trouble.as_ref()?);

@@ -1,0 +1,57 @@
+//! Probes and alarms must agree with what the shards do.
+
+use tollgate_admin::{AlarmKind, ClusterStatus};
+use tollgate_local::Spec;
+
+use crate::support::{TestCluster, eventually};
+
+async fn calm(cluster: &TestCluster) {
+    eventually("leave to restart", async || cluster.admin(1).check_restartable().await.ok()).await;
+}
+
+async fn status_where(cluster: &TestCluster, holds: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+    eventually("the status", async || cluster.admin(1).status().await.ok().filter(&holds)).await
+}
+
+#[tokio::test]
+async fn a_node_is_not_ready_while_it_can_serve_nothing() {
+    let cluster = TestCluster::start_as(Spec { secure: true, proxied: true, ..Spec::new(3) }).await;
+    cluster.cut_off(2, &[0, 1]);
+    eventually("the probe to fail", async || (!cluster.admin(2).is_ready().await).then_some(())).await;
+    cluster.network.heal_all();
+    eventually("the probe to pass", async || cluster.admin(2).is_ready().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_node_that_once_had_a_new_disk_is_ready_while_groups_lack_another_voter() {
+    let mut cluster = TestCluster::start().await;
+    calm(&cluster).await;
+    cluster.local.node_mut(0).kill();
+    std::fs::remove_dir_all(cluster.local.node(0).data_dir()).unwrap();
+    cluster.local.start().await.unwrap();
+    calm(&cluster).await;
+    cluster.local.node_mut(2).kill();
+    let remove = || cluster.local.command().args(["node", "remove", "node-3"]).output().unwrap();
+    eventually("the removal", async || remove().status.success().then_some(())).await;
+    status_where(&cluster, |it| it.groups().all(|group| group.voters.len() == 2)).await;
+    cluster.local.node_mut(0).restart().unwrap();
+    eventually("the probe to pass", async || cluster.admin(0).is_ready().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_trio_for_which_another_stands_in_is_not_said_to_commit_nothing() {
+    let mut cluster = TestCluster::start_as(Spec { witnesses: 6, ..Spec::new(3) }).await;
+    calm(&cluster).await;
+    let witnesses = status_where(&cluster, |_| true).await.witnesses;
+    for dead in (0..6).filter(|&it| witnesses[it].lifecycle == witnesses[0].lifecycle).take(2) {
+        cluster.local.witness_mut(dead).kill();
+        let has_left = |it: &ClusterStatus| {
+            it.groups_of(witnesses[dead].id) == 0 && it.groups().all(|group| !group.witnesses.is_empty())
+        };
+        status_where(&cluster, has_left).await;
+    }
+    cluster.coins(30).await;
+    let alarms =
+        status_where(&cluster, |it| it.witnesses.iter().filter(|it| it.up).count() == 4).await.alarms;
+    assert!(alarms.iter().all(|it| it.kind != AlarmKind::NoWitnessQuorum), "{alarms:?}");
+}
