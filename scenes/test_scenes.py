@@ -30,12 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-@pytest.mark.parametrize("scene", ["unseen_witness_restart", "one_cut_link_stops_repairs"])
-def test_one_cut_link_is_believed(scene):
-    with known_bug("one-cut-link-is-believed", SHOWN):
-        play(scene)
-
-
 def test_rebuild_amid_a_move():
     with known_bug("rebuild-amid-a-move", SHOWN):
         play("rebuild_amid_a_move")

@@ -13,6 +13,7 @@ mod alarms;
 mod cluster;
 mod command;
 mod decide;
+mod detours;
 mod directory;
 mod genesis;
 mod genesis_bytes;

@@ -9,7 +9,7 @@ use tollgate_ledger::{
     Divergence, Op, RequestWriter, Requester, Requests, ShardAudit, ShardReply, ShardRequest, Write,
 };
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, Route, Timestamp};
+use tollgate_topology::{GroupId, NodeId, Route, Timestamp};
 use tollgate_witness_rules::LastResort;
 
 use crate::{LocateCaller, RecordPlace};
@@ -102,6 +102,12 @@ pub enum LaneMessage {
         asker: Requester,
         tag: u64,
     },
+    /// Since format 26. The directory's leader asks a member to pass this on, as a [`Self::Directory`].
+    DirectoryDetour {
+        to: NodeId,
+        lane_key: u8,
+        message: Box<tollgate_directory::DirectoryMessage>,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -140,6 +146,7 @@ impl LaneMessage {
             | Self::Route { lane, .. }
             | Self::Abandon { lane, .. }
             | Self::Abandoned { asker: Requester { lane, .. }, .. }
+            | Self::DirectoryDetour { lane_key: lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,
@@ -151,7 +158,9 @@ impl LaneMessage {
         match self {
             Self::Requests { requests, .. } => requests.views().any(|request| request.is_urgent()),
             Self::Replica(message, _) => message.is_urgent(),
-            Self::Directory { .. } | Self::Full(_) | Self::DiskFull(_) => false,
+            Self::Directory { .. } | Self::DirectoryDetour { .. } | Self::Full(_) | Self::DiskFull(_) => {
+                false
+            }
             Self::Witness(..) | Self::Witnessed(..) => false,
             _ => true,
         }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
-use tollgate_witness_rules::WitnessId;
+use tollgate_witness_rules::{WitnessId, WitnessStart};
 
 use crate::disk::{Cursor, Piece, Position};
 use crate::hashes::HashedPosition;
@@ -128,6 +128,8 @@ pub(crate) enum Payload {
     NewShardCommitted {
         at: u32,
     },
+    /// Since format 26. These starts answer a follower, and its roster does not name them.
+    WitnessStarts(Vec<WitnessStart>),
 }
 
 /// What one replica, or the tombstone of one, knows of its group.

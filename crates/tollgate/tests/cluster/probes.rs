@@ -55,3 +55,18 @@ async fn a_trio_for_which_another_stands_in_is_not_said_to_commit_nothing() {
         status_where(&cluster, |it| it.witnesses.iter().filter(|it| it.up).count() == 4).await.alarms;
     assert!(alarms.iter().all(|it| it.kind != AlarmKind::NoWitnessQuorum), "{alarms:?}");
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_from_the_directorys_leader_is_up_and_gets_its_answers() {
+    let cluster = TestCluster::start_as(Spec { validators: 1, proxied: true, ..Spec::new(3) }).await;
+    let is_heard = async || {
+        cluster.network.heal_all();
+        let leader = status_where(&cluster, |_| true).await.directory.leader?;
+        cluster.cut_off(3, &[leader.0 as usize - 1]);
+        // A node that the leader does not hear would be down by then.
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        let status = cluster.admin(3).status().await.ok()?;
+        (status.directory.leader == Some(leader) && status.nodes[3].up).then_some(())
+    };
+    eventually("the node to be heard by way of another", is_heard).await;
+}

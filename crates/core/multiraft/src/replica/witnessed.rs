@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Now, ReplicaId, WitnessId};
+use tollgate_witness_rules::WitnessStart;
 
 use super::{GroupEntry, Replica};
 use crate::codec::encode;
@@ -33,6 +34,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn hear_of_witnesses(&mut self, witnesses: Vec<WitnessId>) {
         self.witnessing.hear_of_witnesses(witnesses);
+    }
+
+    pub fn hear_of_witness_starts(&mut self, now: Now, starts: Vec<WitnessStart>) {
+        self.witnessing.hear_of_starts(now, starts);
+    }
+
+    /// The leader may be cut off from a witness that has restarted, which counts for nothing until a roster names it.
+    fn tell_of_witness_starts(&self, io: &mut HostContext<D>) {
+        let leader = self.raft.leader().filter(|&id| id != self.id && io.format.uses(26));
+        let Some((leader, roster)) = leader.zip(self.state().map(|it| &it.roster)) else { return };
+        let serving = roster.ids().filter_map(|id| io.witnesses.serving(io.now, id));
+        let unnamed = Vec::from_iter(serving.filter(|&it| !roster.names(it)));
+        if !unnamed.is_empty() && unnamed.len() <= roster.seats.len() / 2 {
+            self.send(io, leader, Payload::WitnessStarts(unnamed));
+        }
     }
 
     pub fn hear_fitness(&mut self, now: Now, from: ReplicaId, is_fit_to_lead: bool) {
@@ -69,6 +85,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         self.stop_serving_if_deposed(io);
         self.propose_roster(io);
+        self.tell_of_witness_starts(io);
         self.ask_partners(io, has_leader);
         self.try_join(io);
     }

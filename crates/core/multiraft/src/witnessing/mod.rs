@@ -26,7 +26,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, NodeId, Now, Position, ReplicaId};
-use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet};
+use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet, WitnessStart};
 
 pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
@@ -364,6 +364,10 @@ impl Witnessing {
     /// The order is void unless the roster has the number `from`.
     pub fn take_order(&mut self, now: Now, from: u64, to: WitnessSet) {
         self.seating.take_order(now, from, to);
+    }
+
+    pub fn hear_of_starts(&mut self, now: Now, starts: Vec<WitnessStart>) {
+        self.seating.hear_of_starts(now, starts);
     }
 
     /// The seats of the roster that this leader should now propose.

@@ -147,3 +147,14 @@ fn no_stand_in_gives_its_zone_a_quorum() {
     cluster.kill("a36");
     cluster.commit("x");
 }
+
+#[test]
+fn a_roster_names_a_start_that_only_followers_have_seen() {
+    let mut cluster = Cluster::form();
+    cluster.link("abc13 bc2");
+    cluster.restart_witness('2');
+    cluster.run(3.0);
+    cluster.commit("x");
+    cluster.kill("a1");
+    cluster.commit("y");
+}
