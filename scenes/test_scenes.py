@@ -30,11 +30,6 @@ def play(scene):
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
 
-def test_rebuild_amid_a_move():
-    with known_bug("rebuild-amid-a-move", SHOWN):
-        play("rebuild_amid_a_move")
-
-
 def test_newest_disks_after_a_backup():
     with known_bug("newest-disks-after-a-backup", SHOWN):
         play("newest_disks_after_a_backup")

@@ -5,7 +5,7 @@
 //! `RawNode`, those that only read the internals, and those that change them. Each of the last says why Raft stays safe.
 //! Check those arguments again when upgrading `raft`.
 
-use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, HardState, Message, MessageType};
+use raft::eraftpb::{ConfChange, ConfChangeType, ConfChangeV2, Entry, HardState, Message, MessageType};
 use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole, Storage};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{Incarnation, LogHash, Membership, NodeId, ReplicaId};
@@ -109,6 +109,21 @@ impl<D: Disk> RaftNode<D> {
     pub fn apply_conf_change(&mut self, change: &ConfChangeV2) {
         self.without_committing(|raw| {
             _ = raw.apply_conf_change(change).expect("the leader checked the change")
+        });
+    }
+
+    /// Puts back the voter that the last change has replaced by `newcomer`.
+    pub fn swap_back(&mut self, old: ReplicaId, newcomer: ReplicaId) {
+        let persisted = self.persisted_index();
+        self.without_committing(|raw| {
+            for (change_type, id) in [(ConfChangeType::AddNode, old), (ConfChangeType::RemoveNode, newcomer)]
+            {
+                let change = ConfChange { change_type, node_id: id.to_raft(), ..ConfChange::default() };
+                raw.apply_conf_change(&change).expect("the configuration is no longer joint");
+            }
+            if raw.raft.id == old.to_raft() {
+                raw.raft.mut_prs().get_mut(old.to_raft()).expect("it was just added").maybe_update(persisted);
+            }
         });
     }
 

@@ -88,11 +88,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             GroupEntry::Promote(_) => reached("move: a learner promoted"),
             _ => {}
         }
+        let is_undone = matches!(change, GroupEntry::Remove(id) if state.membership.newcomer() == Some(id));
+        let staying = state.membership.leaving.filter(|_| is_undone).zip(state.membership.newcomer());
         let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
         self.learn_membership(io, &membership);
         if !self.is_removed() {
             self.raft.apply_conf_change(&conf_change);
+            // `raft` leaves a joint configuration only forwards.
+            staying.into_iter().for_each(|(old, newcomer)| self.raft.swap_back(old, newcomer));
             // Save now. Otherwise a restart would bring back the old members, who may no longer have a majority.
             self.save(io);
         }

@@ -3,7 +3,8 @@
 //! A move is three entries: add a learner, promote it, and remove the voter that it replaces. Between the last two the
 //! membership is joint (Raft's joint consensus), so the new voter and the leaving one never count in the same majority,
 //! and losing both is like losing one. The membership shows how far the move has got, so at each tick the current
-//! leader takes the next step. A move can be undone until the promotion, and only goes forward after it.
+//! leader takes the next step. A move can be undone until the promotion, and only goes forward after it, but for
+//! a [rebuild](super::rebuild).
 
 use std::time::Duration;
 

@@ -77,16 +77,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does.
+    /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does. If that is the only
+    /// survivor, the move is undone instead.
     pub(super) fn remove_the_lost(&mut self, io: &HostContext<D>) {
         let may_change = self.is_serving()
             && self.alone_in_term == self.raft.term()
             && !self.raft.is_changing()
-            && self.open_split().is_none()
-            && self.membership().is_some_and(|it| !it.is_joint());
-        if let Some(&lost) = self.missed_voters(&io.lost_nodes).first().filter(|_| may_change) {
-            self.propose_change(GroupEntry::Remove(lost));
-        }
+            && self.open_split().is_none();
+        let Some(members) = self.membership().filter(|_| may_change) else { return };
+        let lost = match members.newcomer() {
+            Some(newcomer) => {
+                let is_alone = members.new_voters().all(|id| io.lost_nodes.contains(&id.node));
+                (is_alone && io.format.uses(26)).then_some(newcomer)
+            }
+            None => self.missed_voters(&io.lost_nodes).first().copied(),
+        };
+        lost.into_iter().for_each(|id| self.propose_change(GroupEntry::Remove(id)));
     }
 
     /// Whether an entry could now commit on this disk alone, in a cluster that keeps several copies.

@@ -83,6 +83,57 @@ fn a_split_that_only_the_survivor_has_is_rebuilt_with_its_new_shard() {
     assert!(cluster.commits_within(3.0, UPPER, "x"));
 }
 
+/// `c` is being moved to `d`, and has stored the promotion, which is not marked.
+fn amid_a_move_off_c() -> Cluster {
+    let mut cluster = Cluster::form_among(5);
+    cluster.commit("x");
+    cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('c')), to: node('d') });
+    cluster.until(|cluster| cluster.at('c').host.membership(SHARD).learner().is_some());
+    cluster.unmarkable = "123".into();
+    cluster.run(0.8);
+    cluster
+}
+
+#[test]
+fn a_survivor_that_was_being_moved_away_undoes_the_move() {
+    let mut cluster = amid_a_move_off_c();
+    let old = ['a', 'b', 'd'].map(|name| (name, cluster.image(name)));
+    cluster.kill("abd");
+    cluster.heal();
+    cluster.run(0.1);
+    cluster.rebuild("abd");
+    cluster.until(|cluster| cluster.at('c').host.membership(SHARD).is_joint());
+    cluster.until(|cluster| has_voters(cluster, 'c', SHARD, "c"));
+
+    cluster.run(0.1);
+    cluster.restart('c');
+    cluster.change(SHARD, ChangeKind::Move { from: None, to: node('e') });
+    old.into_iter().for_each(|(name, image)| cluster.start(name, image));
+    cluster.only("abd123", "123");
+    assert!(!cluster.commits_within(5.0, SHARD, "z"), "the old majority went on");
+    cluster.heal();
+    cluster.commit("y");
+    cluster.until(|cluster| cluster.holds('e', SHARD, "x") && cluster.holds('e', SHARD, "y"));
+}
+
+#[test]
+fn a_survivor_that_has_stored_its_own_removal_is_rebuilt() {
+    let mut cluster = amid_a_move_off_c();
+    cluster.heal();
+    cluster.until(|cluster| cluster.at('a').host.membership(SHARD).is_joint());
+    cluster.unmarkable = "123".into();
+    cluster.run(0.5);
+    cluster.kill("abd");
+    cluster.in_flight.clear();
+    cluster.heal();
+    cluster.rebuild("abd");
+    let is_rebuilt = cluster.reaches(10.0, |cluster| has_voters(cluster, 'c', SHARD, "c"));
+    assert!(cluster.holds('c', SHARD, "x"));
+    tollgate_known_bug::known_bug("rebuild-after-a-stored-removal", "not rebuilt", || {
+        assert!(is_rebuilt, "it is not rebuilt")
+    });
+}
+
 #[test]
 fn two_survivors_of_five_go_on_together() {
     let mut cluster = Cluster::form_with(5, ReplicaTuning::default());
