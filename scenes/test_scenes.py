@@ -45,11 +45,6 @@ def test_follower_reads_back_first():
         play("follower_reads_back_first")
 
 
-def test_look_ups_blame_a_sound_archive():
-    with known_bug("look-ups-blame-a-sound-archive", SHOWN):
-        play("read_back_needs_the_leader")
-
-
 @pytest.mark.parametrize(
     "scene",
     [

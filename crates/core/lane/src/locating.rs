@@ -24,6 +24,8 @@ pub enum RecordPlace {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum HomeReplica {
     Leader,
+    /// One of the other members, counted round and round.
+    Follower(usize),
     /// This node's replica of the shard. If it has none, the answer is [`RecordPlace::Unlisted`].
     Here(GroupId),
 }

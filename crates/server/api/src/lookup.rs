@@ -30,7 +30,10 @@ impl dyn Service {
             Ok(read) => read,
             Err(answer) => return Ok(answer),
         };
-        let Some(record) = read.await else { return Ok(PaymentLookup::Unavailable(UNREADABLE)) };
+        let record = match read.await {
+            Ok(record) => record,
+            Err(reason) => return Ok(PaymentLookup::Unavailable(Retry::new(reason, 200))),
+        };
         let visible = self.visible_owners(token)?;
         let may_see = visible.is_empty() || owners_in(&record.signed).any(|owner| visible.contains(&owner));
         if may_see { Ok(PaymentLookup::Accepted(record)) } else { Err(Denied::OtherOwner) }

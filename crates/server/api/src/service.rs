@@ -125,7 +125,7 @@ pub trait Service: Send + Sync + 'static {
 
     /// Finds a payment that is known to be accepted.
     fn record(self: Arc<Self>, _client: ClientId, _payment: PaymentId) -> RecordRead {
-        Box::pin(async { None })
+        Box::pin(async { Err(RetryReason::ArchiveUnavailable) })
     }
 
     /// The same read, if this node knows by itself that the payment is accepted. It then counts as a look-up.
@@ -135,8 +135,8 @@ pub trait Service: Send + Sync + 'static {
     }
 }
 
-/// Gives a whole payment within seconds. `None` means only that it cannot be read now.
-pub type RecordRead = BoxFuture<'static, Option<PaymentRecord>>;
+/// Gives a whole payment within seconds, or says why it cannot be read now.
+pub type RecordRead = BoxFuture<'static, Result<PaymentRecord, RetryReason>>;
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
 #[derive(Debug, Clone)]

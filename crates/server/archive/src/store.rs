@@ -1,5 +1,6 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
+mod latency;
 mod listings;
 
 use std::task::{Context, Poll};
@@ -68,6 +69,7 @@ pub struct Store {
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
     traffic: Arc<Mutex<Traffic>>,
+    latency: Arc<latency::Latency>,
 }
 
 impl Store {
@@ -89,6 +91,7 @@ impl Store {
             suspects_rot: true,
             doublings,
             traffic: Arc::default(),
+            latency: Arc::default(),
         }
     }
 
@@ -419,7 +422,13 @@ impl Store {
     }
 
     async fn timed<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
-        within(self.limit, name, call).await
+        let began = Instant::now();
+        within(self.limit, name, call).await.inspect(|_| self.latency.note(began.elapsed()))
+    }
+
+    /// The longest that a small call has lately taken.
+    pub(crate) fn latency(&self) -> Duration {
+        self.latency.lately()
     }
 }
 

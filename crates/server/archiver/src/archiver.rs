@@ -68,6 +68,7 @@ impl Archiver {
         storage: Storage,
     ) -> Self {
         let has_bucket = archive.locations.iter().any(|it| !it.is_directory());
+        let timed = archive.clone();
         let (queries, new_queries) = mpsc::unbounded_channel();
         Self {
             settings,
@@ -80,7 +81,7 @@ impl Archiver {
             storage,
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
-            reads: ReadRation::new(READS_AT_ONCE),
+            reads: ReadRation::new(READS_AT_ONCE).with_latency(move || timed.stores.latency()),
             locates: ReadRation::new(LOCATES_AT_ONCE),
             queries,
             new_queries: new_queries.into(),

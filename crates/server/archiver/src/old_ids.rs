@@ -16,7 +16,7 @@ use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
 
-use crate::ration::{ReadRation, STALLED_AFTER};
+use crate::ration::ReadRation;
 
 /// For each client, from all lanes together. It is what one lane allows, and takes about 50 MB.
 const MAX_WAITING: usize = 1 << 18;
@@ -49,7 +49,7 @@ pub async fn serve<F: Future<Output = Option<SealedPart>>>(
                 if let Some(part) = &part {
                     healthy = Instant::now();
                     ended.extend(backlog.places_within(part));
-                } else if healthy.elapsed() >= STALLED_AFTER {
+                } else if healthy.elapsed() >= ration.patience() {
                     ended.extend(from_fn(|| backlog.next_to_read(client)));
                 }
                 for query in ended.into_iter().filter_map(|place| backlog.take(place)) {
@@ -225,8 +225,7 @@ mod tests {
     async fn queries_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
         let ids = (0..2000).map(|it| id(it, 0, 0));
         let answers = answers(1, |_| std::future::pending(), async |node| ask(&node, 1, ids)).await;
-        let given_up =
-            answers.iter().filter(|it| it.1 == ArchiveAnswer::Unknown && it.2 <= STALLED_AFTER + READ_WITHIN);
+        let given_up = answers.iter().filter(|it| it.1 == ArchiveAnswer::Unknown && it.2 <= 2 * READ_WITHIN);
         assert_eq!(given_up.count(), 2000);
     }
 

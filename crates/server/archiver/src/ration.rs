@@ -12,14 +12,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::party_queues::PartyQueues;
 
-/// The longest that a read may take once it has its turn.
+/// The longest that a read may take once it has its turn, if its stores are quick.
 pub const READ_WITHIN: Duration = Duration::from_millis(2500);
-/// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
-pub const STALLED_AFTER: Duration = READ_WITHIN;
+/// The same, however slow they are.
+pub const SLOWEST_READ: Duration = tollgate_topology::timeouts::STATUS_DEADLINE;
+/// With cold caches, a read makes at most about this many calls in a row.
+const CALLS_IN_A_READ: u32 = 16;
 /// A read counts as taking at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It bounds memory, and is over a minute of reads.
@@ -33,6 +35,7 @@ pub struct ReadRation<P> {
     due: Mutex<Instant>,
     queues: PartyQueues<P>,
     successes: AtomicU64,
+    latency: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl<P: Eq + Hash> ReadRation<P> {
@@ -44,7 +47,18 @@ impl<P: Eq + Hash> ReadRation<P> {
             due: Instant::now().into(),
             queues: PartyQueues::new(),
             successes: AtomicU64::new(0),
+            latency: Box::new(Duration::default),
         }
+    }
+
+    /// For reads of stores, whose calls have lately taken this long.
+    pub fn with_latency(self, latency: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { latency: Box::new(latency), ..self }
+    }
+
+    /// How long a read may take. One that waits for its turn gives up once no other has succeeded for as long.
+    pub fn patience(&self) -> Duration {
+        SLOWEST_READ.min(READ_WITHIN.max(CALLS_IN_A_READ * (self.latency)()))
     }
 
     pub fn at_once(&self) -> usize {
@@ -76,14 +90,21 @@ impl<P: Eq + Hash> ReadRation<P> {
         });
         let _turn = loop {
             let successes = self.successes.load(Relaxed);
-            match timeout(STALLED_AFTER, &mut wait_for_turn).await {
+            match timeout(self.patience(), &mut wait_for_turn).await {
                 Ok(turn) => break turn,
                 Err(_) if self.successes.load(Relaxed) == successes => return None,
                 Err(_) => {}
             }
         };
         // It is made only now, and boxed, so that a read which waits takes little memory.
-        let answer = timeout(READ_WITHIN, Box::pin(read())).await.ok()??;
+        let (began, mut read) = (Instant::now(), Box::pin(read()));
+        // Its own calls may be the first to show that the stores are slow.
+        let answer = loop {
+            match timeout_at(began + self.patience(), &mut read).await {
+                Err(_) if began.elapsed() < self.patience() => {}
+                ended => break ended.ok()??,
+            }
+        };
         self.successes.fetch_add(1, Relaxed);
         Some(answer)
     }
@@ -137,7 +158,7 @@ mod tests {
     async fn reads_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
         let (ration, began) = (ReadRation::new(1), Instant::now());
         futures::future::join_all((0..200).map(|_| ration.run((), std::future::pending::<Option<()>>))).await;
-        assert!(began.elapsed() <= STALLED_AFTER + READ_WITHIN, "{:?}", began.elapsed());
+        assert!(began.elapsed() <= 2 * READ_WITHIN, "{:?}", began.elapsed());
     }
 
     #[tokio::test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_archive::{Accepted, Error, Lookup, Mirrors, SealedPart};
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
@@ -13,8 +13,9 @@ use crate::archiver::Archiver;
 use crate::health::{FailedRead, ReadKind};
 use crate::node_archive::NodeArchive;
 use crate::old_ids::{self, Query};
-use crate::ration::{READ_WITHIN, SHORTEST_TURN};
+use crate::ration::{READ_WITHIN, SHORTEST_TURN, SLOWEST_READ};
 
+const TOO_SLOW: Duration = SLOWEST_READ.saturating_sub(READ_WITHIN);
 const REPEAT_FAILED_EVERY: Duration = Duration::from_secs(1);
 
 /// Returns at once. The lane is told the answer, whatever it is.
@@ -64,7 +65,7 @@ pub(super) async fn look_up_any(archive: &NodeArchive, payment: PaymentId) -> Op
 }
 
 async fn look_up_as(archive: &NodeArchive, payment: PaymentId, kind: ReadKind) -> Option<Option<SealedPart>> {
-    let part = confirmed(archive).await.sealed_part(&payment).await;
+    let part = in_time(payment, confirmed(archive).await.sealed_part(&payment)).await;
     part.inspect_err(|error| note_error(archive, payment, kind, error)).ok()
 }
 
@@ -74,12 +75,17 @@ pub(super) async fn fetch(
     payment: PaymentId,
     serial: u64,
 ) -> Option<Option<Accepted>> {
-    let fetched = confirmed(archive).await.fetch(&payment, serial).await;
+    let fetched = in_time(payment, confirmed(archive).await.fetch(&payment, serial)).await;
     fetched.inspect_err(|error| note_error(archive, payment, ReadKind::Payment { serial }, error)).ok()
 }
 
+/// Ends a read just before its ration would, so that stores which are too slow for any read raise an alarm.
+async fn in_time<T>(payment: PaymentId, read: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(TOO_SLOW, read).await.map_err(|_| Error::Slow { name: payment.to_string(), limit: TOO_SLOW })?
+}
+
 fn note_error(archive: &NodeArchive, payment: PaymentId, kind: ReadKind, error: &Error) {
-    if !error.is_transient() {
+    if !error.is_transient() || matches!(error, Error::Slow { limit: TOO_SLOW, .. }) {
         archive.health.note_failed_read(FailedRead { payment, kind, why: error.to_string() });
     }
 }

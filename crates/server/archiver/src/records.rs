@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use tollgate_archive::{Accepted, Lookup, Record};
 use tollgate_lane::{HomeReplica, RecordPlace, SpoolRead};
-use tollgate_payment::{PaymentId, PaymentRecord};
+use tollgate_payment::{PaymentId, PaymentRecord, RetryReason};
 use tollgate_topology::{ClientId, Route};
 
 use crate::archiver::Archiver;
@@ -17,7 +17,9 @@ use crate::node_archive::NodeArchive;
 use crate::reads::{fetch, look_up_any};
 use crate::upload::load_pages;
 
-/// A message to the home may be lost, and the client's next try is the remedy.
+/// As many as a shard of five has.
+const FOLLOWERS_ASKED: usize = 4;
+/// After this long, the next replica is asked.
 const LOCATE_WITHIN: Duration = Duration::from_millis(500);
 /// Fetching a payment decodes only its own row. An old one has taken a whole turn already, for its status.
 const FETCH_TURN: Duration = Duration::from_millis(2);
@@ -45,9 +47,23 @@ pub async fn find_record(
     archiver: Arc<Archiver>,
     client: ClientId,
     payment: PaymentId,
-) -> Option<PaymentRecord> {
-    let place = locate(&archiver, client, payment, HomeReplica::Leader).await?;
-    read_record(archiver, client, payment, place).await
+) -> Result<PaymentRecord, RetryReason> {
+    if let Some(place) = locate(&archiver, client, payment, HomeReplica::Leader).await {
+        return read_record(archiver, client, payment, place).await;
+    }
+    let mut is_unlisted = false;
+    for turn in 0..FOLLOWERS_ASKED {
+        match locate(&archiver, client, payment, HomeReplica::Follower(turn)).await {
+            Some(RecordPlace::Unlisted) => is_unlisted = true,
+            Some(place) => return read_record(archiver, client, payment, place).await,
+            None => {}
+        }
+    }
+    // A payment that has yet to expire is in no sealed file, so those followers only lag.
+    if is_unlisted && u64::from(payment.expiry().0) < tollgate_process::wall_clock().seconds() {
+        return read_record(archiver, client, payment, RecordPlace::Unlisted).await;
+    }
+    Err(RetryReason::NoMajority)
 }
 
 pub async fn read_record(
@@ -55,9 +71,9 @@ pub async fn read_record(
     client: ClientId,
     payment: PaymentId,
     place: RecordPlace,
-) -> Option<PaymentRecord> {
+) -> Result<PaymentRecord, RetryReason> {
     if let RecordPlace::Spool(record) = place {
-        return Some(record);
+        return Ok(record);
     }
     let archive = archiver.archive.clone();
     let task = async move {
@@ -66,7 +82,7 @@ pub async fn read_record(
     // A caller that gives up takes its read out of the queue, or its next try would wait behind that.
     let (task, record) = task.remote_handle();
     archive.spawn(task);
-    record.await
+    record.await.ok_or(RetryReason::ArchiveUnavailable)
 }
 
 async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId) -> Option<PaymentRecord> {

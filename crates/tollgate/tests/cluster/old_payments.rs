@@ -47,3 +47,24 @@ async fn a_stalled_shard_holds_back_no_other_shards_horizon() {
     let moved = timeout(Duration::from_secs(15), eventually("a horizon", has_passed)).await;
     assert!(moved.is_ok(), "no horizon has moved");
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_from_a_leader_reads_its_payments_back() {
+    let cluster = TestCluster::start_as(Spec { validators: 1, proxied: true, ..spec(&[]) }).await;
+    let coins = cluster.coins(30).await;
+    cluster.cut_off(3, &[0]);
+    for found in join_all(coins.iter().map(|it| cluster.via(3).payment(it.coin.payment))).await {
+        found.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn slow_stores_delay_an_old_status_and_do_not_refuse_it() {
+    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..spec(&[]) }).await;
+    let mints = cluster.short_lived_mints(1).await;
+    cluster.local.node_mut(3).set("archive_delay_ms", 1_300);
+    cluster.local.node_mut(3).restart().unwrap();
+    let timeouts = Timeouts { deadline: 2 * PATIENCE, patience: PATIENCE };
+    let client = Client::in_order([cluster.endpoints[3].clone()], timeouts).unwrap();
+    assert!(client.is_accepted(mints[0].id()).await.unwrap());
+}

@@ -126,7 +126,17 @@ impl<D: Disk + History + 'static> Lane<D> {
             return self.receive(now, self.me.node, LaneMessage::Locate { group, payment, caller });
         }
         let route = self.validator.map().route(payment.prefix());
-        let node = route.serving_node().or_else(|| route.membership.nodes().next());
+        let leader = route.serving_node().or_else(|| route.membership.nodes().next());
+        let node = match whom {
+            HomeReplica::Follower(turn) => {
+                Vec::from_iter(route.membership.nodes().filter(|&it| Some(it) != leader))
+                    .into_iter()
+                    .cycle()
+                    .nth(turn)
+            }
+            _ => None,
+        }
+        .or(leader);
         self.outbox
             .extend(node.map(|node| (node, LaneMessage::Locate { group: route.group, payment, caller })));
     }

@@ -82,8 +82,8 @@ impl Service for OnePayment {
         Box::pin(async { Some(v1::Reservation::default()) })
     }
 
-    fn record(self: Arc<Self>, _: ClientId, _: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
-        Box::pin(async { Some(PaymentRecord { signed: payment().bytes().clone(), timestamp_us: 1 }) })
+    fn record(self: Arc<Self>, _: ClientId, _: PaymentId) -> tollgate_api::RecordRead {
+        Box::pin(async { Ok(PaymentRecord { signed: payment().bytes().clone(), timestamp_us: 1 }) })
     }
 }
 

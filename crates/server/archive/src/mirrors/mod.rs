@@ -202,6 +202,15 @@ impl Mirrors {
         self.stores.iter().find_map(|store| Some(store.trusted().ok()?.0))
     }
 
+    /// The longest that a small call to a confirmed store has lately taken.
+    pub fn latency(&self) -> Duration {
+        self.stores
+            .iter()
+            .filter_map(|it| Some(it.trusted().ok()?.0.store.latency()))
+            .max()
+            .unwrap_or_default()
+    }
+
     /// Whether writes can be made, which takes every store.
     pub fn are_all_confirmed(&self) -> bool {
         self.stores.iter().all(Mirror::is_confirmed)

@@ -207,7 +207,7 @@ impl ArchivingLanes for Lanes {
 
     fn locate(&self, payment: PaymentId, whom: HomeReplica) -> BoxFuture<'_, Option<RecordPlace>> {
         let lane = self.index_of(match whom {
-            HomeReplica::Leader => payment.0[2],
+            HomeReplica::Leader | HomeReplica::Follower(_) => payment.0[2],
             HomeReplica::Here(group) => group.lane_key(),
         });
         Box::pin(async move { self.call(lane, |reply| LaneInput::Locate(payment, whom, reply)).await.ok() })

@@ -232,12 +232,12 @@ impl Service for StubNode {
         Box::pin(async move { Some(tollgate_api::Watermark { epoch, last_prefix: u32::MAX, timestamp_us }) })
     }
 
-    fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
+    fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> tollgate_api::RecordRead {
         let ledger = self.ledger_state.lock();
         let found = (1..).zip(&ledger.records).find(|(_, it)| it.id() == id);
         let record =
             found.map(|(timestamp_us, it)| PaymentRecord { signed: it.bytes().clone(), timestamp_us });
-        Box::pin(async { record })
+        Box::pin(async { record.ok_or(RetryReason::ArchiveUnavailable) })
     }
 
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
