@@ -76,7 +76,11 @@ impl UpgradeFiles {
         Ok(self.read(note).await?.as_deref() == Some(contents))
     }
 
+    /// Only a note that exists takes the right to delete, which an upgrade without a fault does not need.
     pub async fn delete(&self, note: UpgradeNote) -> Result<()> {
+        if self.store.get(&format!("{NOTES}/{}", note.name())).await?.is_none() {
+            return Ok(());
+        }
         self.store.delete(NOTES, &[note.name()]).await
     }
 
@@ -145,5 +149,26 @@ impl UpgradeFiles {
             format!("{folder}/{sequence:012x}-{:016x}-{:016x}-{:016x}", 0, rand::random::<u64>() | 1, 0);
         let bytes = Bytes::from(frame::encode_as(RELEASED_VERSION, self.ledger, marks));
         self.store.create(&name, bytes).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_note_that_is_absent_needs_no_deletion() {
+        let never_deletes =
+            ThrottleConfig { wait_delete_per_call: Duration::from_secs(3600), ..Default::default() };
+        let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), never_deletes)));
+        let files = UpgradeFiles { store, ledger: LedgerId([1; 16]) };
+        files.delete(UpgradeNote::Proof).await.unwrap();
+        files.create(UpgradeNote::Proof, &[]).await.unwrap();
+        assert!(files.delete(UpgradeNote::Proof).await.is_err());
     }
 }
