@@ -263,7 +263,7 @@ In seed 3000491 an owner could not spend a coin for 10 s, because [copies of its
 waited to rejoin, for a voter that had died. A leader closed a split only when that replica had applied an entry or the new shard had changed its members, so the split stayed open, and
 the source refused every move. The planner kept ordering that move, which took the one slot of the node that should also have repaired the new shard. Now the commit
 index in the answers to a rejoining replica also closes the split. The attack is `unclosed-split`, and the planted bug `close-only-if-applied`.
-**Still open:** the planner does not know that a split is open. So while a new shard has no majority, the refused repair of its source can still hold up other repairs to the same node.
+The refused repair of its source could also hold up others, which was [fixed later](refused-repair-holds-up-others.md).
 
 ### Two alarms in 140,000 seeds that were the simulator's own
 

@@ -35,6 +35,8 @@ const NODE_CHANGE_DELAY: Duration = Duration::from_secs(2);
 const SET_GOALS_EVERY: Duration = Duration::from_secs(2);
 /// An order that has shown no effect in this time is assumed to be lost.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Its group then waits behind those that are as urgent, for this long at most.
+const WAIT_BEHIND_FOR: Duration = Duration::from_secs(60);
 /// If the planner has had nothing to do for this long, any imbalance that remains can be cured only by splitting
 /// shards.
 const CALM_AFTER: Duration = Duration::from_secs(3);
@@ -52,6 +54,8 @@ pub(crate) struct Planner {
     set_goals_at: Now,
     /// Orders that have not taken effect yet, and when each was given.
     pending: BTreeMap<GroupId, (GroupChange, Now)>,
+    /// When each group last let an order pass without effect, as a shard does while its split is open. It waits behind the others.
+    lapsed: BTreeMap<GroupId, Now>,
     busy_at: Now,
     settled: bool,
 }
@@ -64,10 +68,15 @@ impl Planner {
             (self.wanted_since, self.set_goals_at, self.busy_at) =
                 (now, now + NODE_CHANGE_DELAY, now + NODE_CHANGE_DELAY);
         }
+        self.lapsed.retain(|_, at| now < *at + WAIT_BEHIND_FOR);
         let still_pending = |group: &GroupInfo| {
             let &(order, at) = self.pending.get(&group.route.group)?;
-            (now < at + ORDER_TIMEOUT && !has_taken_effect(&order, group))
-                .then_some((order.group, (order, at)))
+            if has_taken_effect(&order, group) {
+                self.lapsed.remove(&order.group);
+                return None;
+            }
+            self.lapsed.extend((now >= at + ORDER_TIMEOUT).then_some((order.group, now)));
+            (now < at + ORDER_TIMEOUT).then_some((order.group, (order, at)))
         };
         self.pending = cluster.groups.iter().filter_map(still_pending).collect();
 
@@ -83,7 +92,7 @@ impl Planner {
             self.set_goals_at = now + SET_GOALS_EVERY;
             self.set_goals(cluster);
         }
-        round.move_replicas(&self.goals);
+        round.move_replicas(&self.goals, &self.lapsed);
         if may_balance {
             round.move_leaders(&self.goals);
         }

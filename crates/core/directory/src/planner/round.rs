@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_probe::reached;
-use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 
 use super::{Goals, leader_load::LeaderLoad};
 use crate::NodeLifecycle;
@@ -123,7 +123,7 @@ impl<'a> PlanningRound<'a> {
     }
 
     /// Repairs go first, then drains, then the groups that have the least way left to go.
-    pub fn move_replicas(&mut self, goals: &Goals) {
+    pub fn move_replicas(&mut self, goals: &Goals, lapsed: &BTreeMap<GroupId, Now>) {
         let cluster = self.cluster;
         let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
         let mut misplaced: Vec<_> =
@@ -131,7 +131,8 @@ impl<'a> PlanningRound<'a> {
         misplaced.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
-            (copies, all_wanted, group.voters().filter(|node| !goal.contains(node)).count())
+            let way_left = group.voters().filter(|node| !goal.contains(node)).count();
+            (copies, all_wanted, lapsed.get(&group.route.group), way_left)
         });
         let mut leader_load = LeaderLoad::new(cluster);
         for group in &cluster.groups {

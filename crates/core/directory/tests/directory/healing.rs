@@ -275,3 +275,13 @@ fn a_dead_machine_that_has_had_two_node_ids_is_no_outage() {
     model.settle();
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
 }
+
+#[test]
+fn shards_that_refuse_their_repairs_hold_up_no_other() {
+    let mut model = SimulatedCluster::new(6);
+    let needs_repair = |shard: &SimulatedShard| shard.voters().contains(&NodeId(5));
+    model.groups.values_mut().rev().filter(|it| needs_repair(it)).skip(1).for_each(|it| it.is_stuck = true);
+    model.stop(5);
+    model.run(120);
+    assert!(model.groups.values().all(|it| needs_repair(it) == it.is_stuck));
+}

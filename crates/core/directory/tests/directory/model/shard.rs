@@ -13,6 +13,8 @@ pub struct SimulatedShard {
     pub route: Route,
     pub coins: u64,
     pub roster: Option<RosterReport>,
+    /// It ignores orders, as while a split is open.
+    pub is_stuck: bool,
     /// When its learner was added.
     copying_since: Now,
 }
@@ -30,7 +32,7 @@ pub struct WorkDone {
 
 impl SimulatedShard {
     pub fn new(route: Route, coins: u64) -> Self {
-        Self { route, coins, roster: None, copying_since: Now::ZERO }
+        Self { route, coins, roster: None, is_stuck: false, copying_since: Now::ZERO }
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
@@ -58,7 +60,8 @@ impl SimulatedShard {
             ChangeKind::Move { to, .. } if learner == Some(to) => false,
             _ => membership.is_moving(),
         };
-        if (order.range, order.version) != (self.route.range, membership.version) || is_busy {
+        if (order.range, order.version) != (self.route.range, membership.version) || is_busy || self.is_stuck
+        {
             return None;
         }
         match order.step {
