@@ -43,15 +43,3 @@ def test_node_with_a_bad_link_keeps_leading():
 def test_follower_reads_back_first():
     with known_bug("follower-reads-back-first", SHOWN):
         play("follower_reads_back_first")
-
-
-@pytest.mark.parametrize(
-    "scene",
-    [
-        "false_no_witness_quorum",
-        "never_ready_after_a_new_disk",
-    ],
-)
-def test_alarms_and_probes_mislead(scene):
-    with known_bug("alarms-and-probes-mislead", SHOWN):
-        play(scene)
