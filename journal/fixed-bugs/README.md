@@ -149,6 +149,7 @@
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
+- [Look-ups blamed a sound archive](look-ups-blame-a-sound-archive.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
 - [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
@@ -188,6 +189,7 @@
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
 - [After an outage, one wrong clock kept a shard from catching up](one-clock-holds-time-back.md)
 - [A clock that no other node could outvote kept a shard from catching up](one-clock-of-three.md)
+- [A leader took one cut link for the whole truth](one-cut-link-is-believed.md)
 - [One database that took no writes stopped the index for every owner](one-database-stops-the-index.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [One lost file of the archive lost acked payments](one-store.md)
@@ -219,6 +221,7 @@
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
 - [The index could send webhooks' secrets to PostgreSQL in the clear](postgres-in-the-clear.md)
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
+- [Probes and an alarm ignored what the shards were doing](probes-and-alarms-ignored-the-shards.md)
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
@@ -229,6 +232,7 @@
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [`node rebuild` could not use a survivor that was being moved away](rebuild-amid-a-move.md)
 - [`node rebuild` believed a store that had no notes](rebuild-believes-a-store-without-notes.md)
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
@@ -239,6 +243,7 @@
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
 - [`receive` took a payment that the wallet had refunded](refunded-payment-settled-an-invoice.md)
 - [A refused `witness abandon` left its note](refused-abandonment-leaves-a-note.md)
+- [A refused repair held up the others](refused-repair-holds-up-others.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
@@ -346,6 +351,7 @@
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
 - [One damaged `epoch.json` stopped all archiving, and kept a new node from starting](store-that-cannot-be-opened.md)
+- [A stray file stopped a node at every start](stray-file-stops-a-node.md)
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
@@ -384,6 +390,7 @@
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
 - [The upgrade from 657d967a went wrong beside absent nodes](upgrade-beside-absent-nodes.md)
+- [The upgrade from 657d967a needed a right that no page gives](upgrade-needed-a-right-to-delete.md)
 - [`upgrade` said "The upgrade is finished", and had raised no format](upgrade-says-finished.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)

@@ -2,7 +2,6 @@
 
 - [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
 - [An abandonment needs further steps that it does not name](abandoning-needs-more-steps.md)
-- [Some alarms and probes mislead](alarms-and-probes-mislead.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
@@ -16,12 +15,10 @@
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
 - [A snapshot can replace a replica whose history parted within one term](fork-within-a-term.md)
-- [Look-ups blame a sound archive](look-ups-blame-a-sound-archive.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
-- [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
-- [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
+- [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
