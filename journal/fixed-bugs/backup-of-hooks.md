@@ -19,7 +19,7 @@ An index that began from a later export lacks those entries, so it reads the who
 
 A column in `hooks` for how far each was served would have spared the repeats, but the dumps of 1.0.0 would no longer load. A trigger would have spared the search, but it goes into the dump, or is dropped with the table.
 
-A webhook that is newer than the backup [is still lost](../open-bugs/webhooks-newer-than-their-backup.md).
+A webhook that is newer than the backup [has a copy in the archive](webhooks-newer-than-their-backup.md).
 
 ## Review
 

@@ -8,17 +8,22 @@ import (
 	"math/big"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
 // The index holds a request for up to this long.
 const indexWaitsFor = 10 * time.Second
 
+const askAgainAfter = 2 * time.Second
+
 // Index asks `tollgate index` about owners' money. It retries as [Client] does, and is safe for concurrent use.
 // Each answer counts every payment that was accepted before the call. The token needs the scope `feed`.
 type Index struct {
 	// Waits for invoices never hold up questions.
 	questions, waits *transport
+	// How many calls want to wait at the index. Those for which there is no place ask now and then instead.
+	waiting atomic.Int32
 }
 
 // Entry is what an accepted payment means to one owner. At most one of Received and Sent is above zero.
@@ -41,7 +46,7 @@ func NewIndex(config Config) (*Index, error) {
 		return nil, err
 	}
 	waits, err := newTransport(config, indexWaitsFor+answerWithin)
-	return &Index{questions, waits}, err
+	return &Index{questions: questions, waits: waits}, err
 }
 
 // Close closes the idle connections.
@@ -102,21 +107,27 @@ func (x *Index) HistorySince(ctx context.Context, owner Owner, since time.Time) 
 // WaitForInvoice gives the first payment that settles the request. It gives the same one every time, so record that you have delivered.
 func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Entry, error) {
 	var about struct{ Ledger LedgerID }
-	if err := x.questions.get(ctx, "/v1/index", &about); err != nil {
+	if err := x.questions.get(ctx, "/v1/index?any_database=true", &about); err != nil {
 		return Entry{}, err
 	}
 	if about.Ledger != request.Ledger {
 		return Entry{}, fmt.Errorf("the request is for another ledger, %s", request.Ledger)
 	}
-	query := url.Values{"reference": {request.Reference}, "wait_for_match": {"true"}}
+	query := url.Values{"reference": {request.Reference}}
 	for {
 		var paid *Entry
-		completeUs, err := visitEntries(ctx, x.waits, request.Payee, query, func(entry Entry) bool {
+		transport, hasPlace := x.questions, x.waiting.Add(1) <= maxOpenCalls
+		if hasPlace {
+			transport = x.waits
+		}
+		query.Set("wait_for_match", strconv.FormatBool(hasPlace))
+		completeUs, err := visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
 			if string(entry.Reference) == request.Reference && entry.Change == 0 && entry.Received >= max(1, request.Amount) {
 				paid = &entry
 			}
 			return paid == nil
 		})
+		x.waiting.Add(-1)
 		if err != nil {
 			return Entry{}, err
 		}
@@ -125,6 +136,13 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 		}
 		// A payment that falls short would match again at once.
 		query.Set("from", strconv.FormatInt(completeUs+1, 10))
+		if !hasPlace {
+			select {
+			case <-time.After(askAgainAfter):
+			case <-ctx.Done():
+				return Entry{}, ctx.Err()
+			}
+		}
 	}
 }
 

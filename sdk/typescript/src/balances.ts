@@ -1,14 +1,17 @@
 // Calls to `tollgate index`. docs/balances.md describes its API.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import type { Coin, Kind } from "./encoding.js";
 import { ApiError, InsufficientFundsError } from "./errors.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
 import type { PaymentRequest } from "./request.js";
 import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
-import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
+import { ANSWER_WITHIN_MS, MAX_OPEN_CALLS, misfit, Transport } from "./transport.js";
 
 /** The index holds a request for up to this long. */
 const INDEX_WAITS_MS = 10_000;
+const ASK_AGAIN_MS = 2000;
 
 /** What an accepted payment means to one owner. At most one of `received` and `sent` is above zero. */
 export interface Entry {
@@ -41,6 +44,8 @@ export class Index {
   readonly #questions: Transport;
   /** Waits for invoices never hold up questions. */
   readonly #waits: Transport;
+  /** How many calls want to wait at the index. Those for which there is no place ask now and then instead. */
+  #waiting = 0;
 
   constructor(settings: Settings = {}) {
     const resolved = resolve(settings, INDEX);
@@ -84,18 +89,27 @@ export class Index {
     { ledger, address, amount = 1n, reference }: PaymentRequest,
     options: CallOptions = {},
   ): Promise<Entry> {
-    const about = (await this.#questions.persist(options, (send) => send("/v1/index"))) as { ledger: string };
+    const about = (await this.#questions.persist(options, (send) => send("/v1/index?any_database=true"))) as {
+      ledger: string;
+    };
     if (about.ledger !== ledger) throw new TypeError(`the request is for another ledger, ${ledger}`);
     const settles = (it: Entry) =>
       Buffer.from(reference).equals(it.reference) && it.change === 0n && it.received >= (amount || 1n);
-    const query: Query = { reference, wait_for_match: "true" };
+    const query: Query = { reference };
     for (;;) {
-      for await (const page of pages(this.#waits, address, query, options)) {
-        const paid = page.payments.map(readEntry).find(settles);
-        if (paid) return paid;
-        // A payment that falls short would match again at once.
-        query.from = String(BigInt(page.complete_until_us) + 1n);
+      const hasPlace = ++this.#waiting <= MAX_OPEN_CALLS;
+      query.wait_for_match = String(hasPlace);
+      try {
+        for await (const page of pages(hasPlace ? this.#waits : this.#questions, address, query, options)) {
+          const paid = page.payments.map(readEntry).find(settles);
+          if (paid) return paid;
+          // A payment that falls short would match again at once.
+          query.from = String(BigInt(page.complete_until_us) + 1n);
+        }
+      } finally {
+        this.#waiting -= 1;
       }
+      if (!hasPlace) await sleep(ASK_AGAIN_MS, undefined, { signal: options.signal }).catch(() => undefined);
     }
   }
 

@@ -9,7 +9,7 @@ import type { CallOptions, resolve } from "./settings.js";
 export const ANSWER_WITHIN_MS = 4000;
 const DEFAULT_DEADLINE_MS = 30_000;
 const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [5, 500];
-const MAX_OPEN_CALLS = 64;
+export const MAX_OPEN_CALLS = 64;
 /** A node closes a connection after 10 idle seconds, and a request that crosses that close is lost. */
 const REUSE_WITHIN_MS = 5000;
 /** Node's codes for a certificate that it does not trust, and for TLS at a port that has none. */

@@ -8,6 +8,7 @@ use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
 use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES, PublicKey};
 use tollgate_proto::v1::feed_server::FeedServer;
+use tollgate_proto::v1::locker_request::Action;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin, coin_id, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
@@ -19,7 +20,7 @@ use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
-use crate::{Caller, Denied, Limits, Service, auth::bearer_token, stream::StreamSetup};
+use crate::{Caller, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup};
 
 const HEALTH_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The largest payment, and its framing.
@@ -243,6 +244,22 @@ impl Tollgate for Grpc {
         let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
         let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
         Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner))?))
+    }
+
+    async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {
+        let (token, asked) = (token(&request), request.get_ref());
+        self.service.authorize_reader(token, Scope::Feed)?;
+        if !self.service.visible_owners(token)?.is_empty() {
+            return Err(Denied::OtherOwner.into());
+        }
+        let key = asked.key[..].try_into().map_err(|_| Status::invalid_argument("a key is 16 bytes"))?;
+        let key = u128::from_be_bytes(key);
+        let call = match asked.action() {
+            Action::List => LockerCall::List { from: key },
+            Action::Get => LockerCall::Get { key },
+            Action::Put => LockerCall::Put { key, value: asked.value.clone() },
+        };
+        or_retry(self.service.use_locker(token, call).await.map(|items| v1::LockerReply { items }))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

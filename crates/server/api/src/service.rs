@@ -123,6 +123,15 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
+    /// Uses this token's locker in the archive. `None` means "retry".
+    fn use_locker<'a>(
+        &'a self,
+        _token: Option<&'a str>,
+        _call: LockerCall,
+    ) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        Box::pin(async { None })
+    }
+
     /// Finds a payment that is known to be accepted.
     fn record(self: Arc<Self>, _client: ClientId, _payment: PaymentId) -> RecordRead {
         Box::pin(async { Err(RetryReason::ArchiveUnavailable) })
@@ -133,6 +142,13 @@ pub trait Service: Send + Sync + 'static {
     fn accepted_here(&self, _caller: Caller, _payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
         Box::pin(async { None })
     }
+}
+
+/// The actions of `UseLocker`, which `tollgate.proto` describes.
+pub enum LockerCall {
+    List { from: u128 },
+    Get { key: u128 },
+    Put { key: u128, value: Bytes },
 }
 
 /// Gives a whole payment within seconds, or says why it cannot be read now.

@@ -16,6 +16,7 @@ mod health;
 mod known_stores;
 mod lanes;
 mod location;
+mod lockers;
 mod node_archive;
 mod notes;
 mod old_ids;

@@ -32,6 +32,7 @@ mod lanes;
 mod lease;
 mod life;
 mod limits;
+mod lockers;
 mod partners;
 mod peer_call;
 mod peer_handler;

@@ -38,7 +38,7 @@ async fn a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue()
 async fn postgres_gets_the_tables_that_the_release_lacked() {
     let disk = Disk::empty(true).await.unwrap();
     let (_, owner) = with_a_hook(&disk.location()).await;
-    disk.run("DROP TABLE queues, refills, revisions").unwrap();
+    disk.run("DROP TABLE queues, refills, revisions, changes").unwrap();
     let database = Database::new(&disk.location(), ALONE).unwrap();
     database.upgrade().await.unwrap();
     database.check_hooks(None, u64::MAX).await.unwrap();
@@ -61,7 +61,7 @@ async fn a_hook_that_is_put_back_after_a_restore_is_told_of_it() {
         let disk = Disk::empty(is_postgres).await.unwrap();
         let (database, _) = with_a_hook(&disk.location()).await;
         let (_, rows) = disk.dump_hooks().unwrap();
-        disk.run("DELETE FROM hooks; DELETE FROM queues").unwrap();
+        disk.run("DELETE FROM hooks").unwrap();
         database.rewind(Rewind::Epoch { epoch: 1, cut_us: 7 }).await.unwrap();
         disk.run(&rows.repeat(2)).unwrap();
         database.check_hooks(None, u64::MAX).await.unwrap();
@@ -84,4 +84,25 @@ async fn closing_goes_on_until_a_busy_log_is_empty() {
     });
     database.close().await.unwrap();
     assert_eq!(std::fs::metadata(format!("{}-wal", disk.location())).unwrap().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_the_release_is_not_opened_under_the_log_of_its_upgraded_file() {
+    let (running, put_back) = (Disk::empty(false).await.unwrap(), Disk::empty(false).await.unwrap());
+    let [running, put_back] = [&running, &put_back].map(Disk::location);
+    [&running, &put_back].iter().for_each(|it| std::fs::write(it, include_bytes!("1.0.0.sqlite")).unwrap());
+    let database = Database::new(&running, ALONE).unwrap();
+    database.upgrade().await.unwrap();
+    std::fs::copy(format!("{running}-wal"), format!("{put_back}-wal")).unwrap();
+    let refusal = Database::new(&put_back, ALONE).unwrap().state().await.unwrap_err();
+    assert!(refusal.to_string().contains("is the log of another file"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_read_from_a_standby_that_a_url_names_beside_its_primary() {
+    let standby = Postgres::new(&["default_transaction_read_only=on"]).await.unwrap();
+    let primary = Postgres::new(&["fsync=off"]).await.unwrap();
+    let (_, owner) = with_a_hook(&primary.url()).await;
+    let url = format!("{}&{}", standby.url(), primary.url().split_once('?').unwrap().1);
+    assert_eq!(Database::new(&url, ALONE).unwrap().hooks(owner).await.unwrap().1.len(), 1);
 }

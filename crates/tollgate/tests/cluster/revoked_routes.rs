@@ -91,6 +91,9 @@ impl Thief<'_> {
             "GetCoin" => call!(get_coin, v1::CoinRequest { coin: [&key[..], &[0, 0]].concat().into() }),
             "GetAccess" => call!(get_access, v1::AccessRequest { owner: key, ..Default::default() }),
             "Reserve" => call!(reserve, v1::ReserveRequest { key: key.clone(), value: key }),
+            "UseLocker" => {
+                call!(use_locker, v1::LockerRequest { key: key.slice(..16), ..Default::default() })
+            }
             "Ask" => {
                 let questions = Vec::from_iter(v1::Questions::pack([(1, ClientRequest::Submit(payment))]));
                 let asking = node.ask(with_token(token, futures::stream::iter(questions)));

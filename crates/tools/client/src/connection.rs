@@ -92,6 +92,13 @@ impl Connection {
         Ok(self.grpc.clone().get_access(self.request(request)).await?.into_inner())
     }
 
+    pub(crate) async fn use_locker(
+        &self,
+        request: v1::LockerRequest,
+    ) -> Result<v1::LockerReply, ConnectionError> {
+        Ok(self.grpc.clone().use_locker(self.request(request)).await?.into_inner())
+    }
+
     pub(crate) async fn reserve(
         &self,
         key: PaymentId,

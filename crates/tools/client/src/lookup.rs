@@ -1,7 +1,7 @@
 //! Reading whole payments back from the ledger, however old they are.
 
 use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
-use tollgate_proto::v1::{Access, AccessRequest, access::Level};
+use tollgate_proto::v1::{Access, AccessRequest, LockerReply, LockerRequest, access::Level};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -54,6 +54,12 @@ impl Client {
         let token_sha256 = token_sha256.map(Vec::from).unwrap_or_default().into();
         let request = &AccessRequest { token_sha256, owner: owner.0.to_vec().into() };
         self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
+    }
+
+    /// Reads or writes the values that the archive keeps for this token.
+    pub async fn use_locker(&self, request: &LockerRequest) -> Result<LockerReply, Error> {
+        self.persist(|at| async move { Ok(self.connection(at).await?.use_locker(request.clone()).await?) })
+            .await
     }
 
     /// Like [`Client::coin`], for a coin whose owner and amount are not known. It reads the coin's parent.

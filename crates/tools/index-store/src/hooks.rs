@@ -11,6 +11,7 @@ use crate::Database;
 use crate::database::partition_key;
 use crate::settle::settled;
 use crate::sql::{Access, Transaction, Value, row};
+use crate::versions::note_change;
 
 pub type HookId = [u8; 16];
 
@@ -66,6 +67,9 @@ impl Database {
         } else {
             None
         };
+        if let Some(id) = id {
+            note_change(&mut transaction, hook.owner, id, false).await?;
+        }
         transaction.commit().await.map(|()| id)
     }
 
@@ -83,15 +87,15 @@ impl Database {
     /// Returns whether there was one.
     pub async fn remove_hook(&self, owner: PublicKey, id: HookId, revision: Option<u64>) -> Result<bool> {
         let (mut transaction, _) = self.begin_change(owner, revision).await?;
-        let sql = "DELETE FROM hooks WHERE id = $1 AND owner = $2 RETURNING id";
-        let removed = transaction.run(sql, row![&id[..], &owner.0[..]]).await?;
-        transaction.run_each("DELETE FROM deliveries WHERE hook = $1", &removed).await?;
-        transaction.run_each("DELETE FROM queues WHERE id = $1", &removed).await?;
-        if revision.is_none() && !removed.is_empty() {
+        let was_there = remove(&mut transaction, owner, id).await?;
+        if was_there {
+            note_change(&mut transaction, owner, id, true).await?;
+        }
+        if revision.is_none() && was_there {
             let sql = "UPDATE revisions SET unordered_removals = unordered_removals + 1 WHERE owner = $1";
             transaction.run(sql, row![&owner.0[..]]).await?;
         }
-        transaction.commit().await.map(|()| !removed.is_empty())
+        transaction.commit().await.map(|()| was_there)
     }
 
     /// Every request that is served raises the revision, even if it changes nothing. So a late copy of it, which names the
@@ -105,6 +109,15 @@ impl Database {
         ensure!(revision.is_none_or(|it| it == before), Overtaken);
         Ok((transaction, partition))
     }
+}
+
+/// Returns whether there was one.
+pub(crate) async fn remove(transaction: &mut Transaction<'_>, owner: PublicKey, id: HookId) -> Result<bool> {
+    let sql = "DELETE FROM hooks WHERE id = $1 AND owner = $2 RETURNING id";
+    let removed = transaction.run(sql, row![&id[..], &owner.0[..]]).await?;
+    transaction.run_each("DELETE FROM deliveries WHERE hook = $1", &removed).await?;
+    transaction.run_each("DELETE FROM queues WHERE id = $1", &removed).await?;
+    Ok(!removed.is_empty())
 }
 
 pub(crate) fn secrets_in(column: &Value) -> Result<Vec<Vec<u8>>> {

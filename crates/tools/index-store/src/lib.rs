@@ -24,6 +24,7 @@ mod rounds;
 mod settle;
 mod snapshot;
 mod sql;
+mod versions;
 
 pub use database::{Creation, Database, Layout, Misfit, State};
 pub use hooks::{Hook, HookId, Overtaken};
@@ -33,6 +34,7 @@ pub use queues::Event;
 pub use rewind::Rewind;
 pub use rounds::{Delivery, Health, Outcome, Retry, Round};
 pub use snapshot::{Page, Snapshot, Standing};
+pub use versions::{HookVersion, HookVersions};
 
 /// Among how many SQLite files a folder divides the owners, since each has only one writer. Stored folders depend on it.
 pub const FILES_IN_FOLDER: u32 = 4;

@@ -84,6 +84,10 @@ pub(crate) async fn rewind(
     // A round that is under way must not strike off a delivery that has been queued again.
     transaction.script("UPDATE hooks SET free = 0, due = 0 WHERE due IS NOT NULL").await?;
     let Some(cut_us) = cut_us else { return Ok(()) };
+    // A hook whose row is away is told when that is put back, provided that it has no queue.
+    transaction
+        .script("DELETE FROM queues WHERE NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = queues.id)")
+        .await?;
     let mut after = Value::from(Vec::new());
     loop {
         let ids = transaction

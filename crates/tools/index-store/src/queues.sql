@@ -17,6 +17,10 @@ CREATE TABLE refills (
 -- How many requests to change an owner's hooks have been served, and how many removed one without naming a revision.
 CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL, unordered_removals bigint NOT NULL);
 
+-- When each hook was last set or removed, by the index's clock. It orders this database's version and the archive's.
+CREATE TABLE changes (id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, time bigint NOT NULL, removed bigint NOT NULL);
+CREATE INDEX changes_by_owner ON changes (owner);
+
 -- A backup may have a hook that is here already, and a duplicate key would make PostgreSQL drop all its other rows. So the
 -- hook that is here stays, and is refilled if the backup's is older. A row that was never due is from a request to version
 -- 1.0.0, and not from a backup.

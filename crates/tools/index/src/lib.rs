@@ -28,7 +28,7 @@ pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
 pub use crate::times::read_time;
-use crate::webhooks::Guard;
+use crate::webhooks::{Guard, copies::Copies};
 
 /// How often a task that has found no work looks again.
 const POLL_EVERY: Duration = Duration::from_millis(40);
@@ -47,6 +47,7 @@ struct Index {
     client: Client,
     clock: Clock,
     guard: Guard,
+    copies: Copies,
 }
 
 /// Returns at SIGTERM or SIGINT, or if the index cannot go on. `export` is called only if a database is empty.
@@ -71,6 +72,7 @@ pub async fn run(
         ledger: ledger_of(&client).await?,
         databases,
         readers,
+        copies: Copies::new(client.clone(), endpoints[0].token()),
         endpoints,
         clock: Clock::new(client.clone()),
         client,
@@ -92,6 +94,7 @@ pub async fn run(
             tasks.spawn(webhooks::watch(index.clone(), database));
         }
     }
+    tasks.spawn(webhooks::copies::run(index.clone()));
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Reading and settling compute for milliseconds at a time, during which their runtime may not look at its sockets.
     let requests = runtime::Builder::new_multi_thread().thread_name("requests").enable_all().build()?;

@@ -73,7 +73,8 @@ async fn has_tables(index: &Index, number: usize) -> Result<bool> {
     let database = &index.databases[number];
     let Some(state) = within_time(number, database.state()).await? else { return Ok(false) };
     check_ledger(index, &state).context(Unusable(number))?;
-    within_time(number, database.upgrade()).await?;
+    // It takes as long as there are webhooks.
+    database.upgrade().await.context(Unusable(number))?;
     if state.readers != index.readers {
         database.rewind(Rewind::Readers(index.readers)).await.context(Unusable(number))?;
     }
@@ -113,7 +114,7 @@ pub(crate) async fn open(index: &Index, number: usize) -> Result<State> {
             state.readers
         ))
     );
-    database.upgrade().await.map(|()| state)
+    Ok(state)
 }
 
 pub(crate) fn check_ledger(index: &Index, state: &State) -> Result<()> {

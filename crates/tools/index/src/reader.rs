@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_client::feed::{Accepted, FeedCursor, FeedError, FeedReader, OwnerFilter};
 use tollgate_index_store::{Appended, Layout, Misfit, Posting, Rewind, complete_time};
 
@@ -30,6 +30,10 @@ const MOST_BACKLOG: u64 = 400_000;
 /// A database joins the others again once it is this close to them.
 const CAUGHT_UP_US: u64 = 1_000_000;
 const FAR_BEHIND_US: u64 = 60_000_000;
+/// How long a database may keep the others waiting, before it is set apart.
+const JOIN_LAG: Duration = Duration::from_secs(3);
+const WRITE_LAG: Duration = Duration::from_secs(1);
+const LAG_PER_PAYMENT: Duration = Duration::from_micros(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// A database that takes part in a session.
@@ -96,12 +100,15 @@ async fn pause_after(reader: u32, error: anyhow::Error) -> Result<()> {
     Ok(())
 }
 
-async fn session(index: &Index, reader: u32, company: Company<'_>) -> Result<Ending> {
+async fn session(index: &Arc<Index>, reader: u32, company: Company<'_>) -> Result<Ending> {
     let numbers = match &company {
         Company::Common(numbers, _) => numbers,
         Company::Apart(number, _) => std::slice::from_ref(number),
     };
-    let mut members = try_join_all(numbers.iter().map(|it| join(index, *it, reader))).await?;
+    let mut members =
+        together(numbers.iter().map(|&it| (it, join(index.clone(), it, reader))).collect(), JOIN_LAG).await?;
+    // A database that has come back old or empty ends its session.
+    index.copies.doubt();
     let (epoch, foremost_us) =
         members.iter().map(|it| (it.epoch, complete_time(&it.cursor))).max().unwrap_or_default();
     if let Company::Common(_, common_us) = company {
@@ -164,12 +171,37 @@ async fn session(index: &Index, reader: u32, company: Company<'_>) -> Result<End
     }
 }
 
-async fn join(index: &Index, number: usize, reader: u32) -> Result<Member> {
-    within_time(number, async {
-        let epoch = opening::open(index, number).await?.epoch;
-        Ok(Member { number, epoch, cursor: index.databases[number].cursor(reader).await? })
-    })
-    .await
+/// Does some work in each of these databases. Once one has ended, it waits only for `lag` for each next one. Each has a task
+/// of its own, since SQLite blocks its task while a disk hangs.
+async fn together<T: Send + 'static>(
+    work: Vec<(usize, impl Future<Output = Result<T>> + Send + 'static)>,
+    lag: Duration,
+) -> Result<Vec<T>> {
+    let (mut open, mut outcomes, mut tasks) = (Vec::new(), Vec::new(), JoinSet::new());
+    for (number, work) in work {
+        open.push(number);
+        tasks.spawn(async move { (number, work.await) });
+    }
+    while let Some(&slow) = open.first() {
+        let limit = if outcomes.is_empty() { Duration::MAX } else { lag };
+        let Ok(Some(ended)) = timeout(limit, tasks.join_next()).await else {
+            outcomes.push(Err(
+                anyhow!("it keeps the others waiting, and catches up by itself").context(Unusable(slow))
+            ));
+            break;
+        };
+        let (number, outcome) = ended?;
+        open.retain(|it| *it != number);
+        outcomes.push(outcome);
+    }
+    outcomes.into_iter().collect()
+}
+
+async fn join(index: Arc<Index>, number: usize, reader: u32) -> Result<Member> {
+    let (epoch, database) =
+        (within_time(number, opening::open(&index, number)).await?.epoch, &index.databases[number]);
+    database.upgrade().await.context(Unusable(number))?;
+    Ok(Member { number, epoch, cursor: within_time(number, database.cursor(reader)).await? })
 }
 
 /// A stored cursor if one will do, since a new one needs the archive.
@@ -215,7 +247,7 @@ async fn read(mut feed: FeedReader, steps: mpsc::Sender<Step>) -> Result<(), Fee
 
 /// Returns false if a database has another cursor than it should.
 async fn write(
-    index: &Index,
+    index: &Arc<Index>,
     reader: u32,
     members: &mut [Member],
     payments: &[Accepted],
@@ -238,11 +270,12 @@ async fn write(
         // A cursor never goes back in any shard. Until the session has passed it in all, only the postings are stored.
         let to = if is_not_beyond(&member.cursor, cursor) { cursor } else { &member.cursor }.clone();
         let from = std::mem::replace(&mut member.cursor, to.clone());
-        within_time(number, async move {
-            index.databases[number].append(reader, (&from, &to), postings, now_us()).await
-        })
+        let index = index.clone();
+        let append =
+            async move { index.databases[number].append(reader, (&from, &to), postings, now_us()).await };
+        (number, within_time(number, append))
     });
-    let outcomes = join_all(appends).await.into_iter().collect::<Result<Vec<_>>>()?;
+    let outcomes = together(appends.collect(), WRITE_LAG + LAG_PER_PAYMENT * payments.len() as u32).await?;
     index.clock.hurry_past(payments.iter().map(|it| it.timestamp).max().unwrap_or(0));
     if outcomes.iter().any(|it| matches!(it, Appended::Done { backlog } if *backlog > MOST_BACKLOG)) {
         sleep(RETRY_AFTER).await;
@@ -271,4 +304,20 @@ async fn rewind<'a>(
         .into_iter()
         .zip(members)
         .try_for_each(|(outcome, it)| outcome.context(Unusable(it.number)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_database_that_blocks_its_task_holds_up_no_other() {
+        let [(_hangs, hung), (works, sound)] = [(); 2].map(|()| std::sync::mpsc::channel());
+        works.send(()).unwrap();
+        let write = async |disk: std::sync::mpsc::Receiver<()>| {
+            Ok(tokio::task::block_in_place(|| disk.recv_timeout(Duration::from_secs(120)))?)
+        };
+        let error = together(vec![(3, write(hung)), (4, write(sound))], Duration::ZERO).await.unwrap_err();
+        assert!(matches!(error.downcast_ref(), Some(Unusable(3))), "{error:#}");
+    }
 }

@@ -60,7 +60,7 @@ class Index:
 
     @cached_property
     def ledger_id(self) -> str:
-        return str(self._ask("/v1/index")["ledger"])
+        return str(self._ask("/v1/index?any_database=true")["ledger"])
 
     def balance(self, address: str, *, at: str | int | None = None) -> int:
         """Now, or after the payments up to and including `at`."""

@@ -78,6 +78,14 @@ impl Service for OnePayment {
         Box::pin(async { Some(v1::Watermark::default()) })
     }
 
+    fn use_locker<'a>(
+        &'a self,
+        _: Option<&'a str>,
+        _: tollgate_api::LockerCall,
+    ) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        Box::pin(async { Some(vec![PAYEE.0.to_vec().into()]) })
+    }
+
     fn reserve(&self, _: Caller, _: PaymentId, _: [u8; 32]) -> BoxFuture<'_, Option<v1::Reservation>> {
         Box::pin(async { Some(v1::Reservation::default()) })
     }
@@ -100,6 +108,9 @@ fn sample(route: &str) -> (String, Bytes) {
         }
         "Tollgate/GetStatus" | "Tollgate/GetPayment" | "Tollgate/GetWatermark" => {
             grpc(v1::StatusRequest { payment_id: id.0.to_vec().into() }.encode_to_vec())
+        }
+        "Tollgate/UseLocker" => {
+            grpc(v1::LockerRequest { key: vec![0; 16].into(), ..Default::default() }.encode_to_vec())
         }
         "Tollgate/GetAccess" => {
             grpc(v1::AccessRequest { owner: SHOP.0.to_vec().into(), ..Default::default() }.encode_to_vec())
@@ -206,7 +217,7 @@ async fn no_route_shows_a_payment_to_a_token_that_is_limited_to_other_owners() {
             shops == Outcome::Served { names_payee: false } || (names_payee && shops == Outcome::Forbidden);
         assert!(is_right, "{route}: {shops:?}");
     }
-    assert_eq!(revealing, 5, "the feed, and a payment and a coin by either protocol");
+    assert_eq!(revealing, 6, "the feed, the locker, and a payment and a coin by either protocol");
 }
 
 #[tokio::test]

@@ -70,3 +70,14 @@ async fn a_token_sees_only_its_own_owners_and_a_revoked_one_nothing() {
     index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
     eventually("the held webhook", async || (receiver.accepted().len() == 2).then_some(())).await;
 }
+
+/// A `POST` that follows a redirect becomes a `GET`, and may leave TLS behind.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdk_follows_no_redirect() {
+    let elsewhere = Receiver::start(Behaviour::Accept).await.unwrap();
+    let proxy = Receiver::start(Behaviour::RedirectTo(elsewhere.url.clone())).await.unwrap();
+    let endpoint = tollgate_client::Endpoint::new(proxy.url.trim_end_matches("/hook")).unwrap();
+    let sdk = tollgate_client::index::Index::new(endpoint).unwrap().with_deadline(Default::default());
+    assert!(sdk.balance(Address(new_key().public())).await.is_err());
+    assert_eq!((proxy.requests(), elsewhere.requests()), (1, 0));
+}

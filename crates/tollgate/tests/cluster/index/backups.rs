@@ -5,7 +5,6 @@ use std::fs;
 
 use rustix::process::Signal;
 use tollgate_index_rig::{Behaviour, Disk, Receiver};
-use tollgate_known_bug::known_bug_async;
 
 use super::webhooks::told;
 use super::*;
@@ -25,6 +24,8 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let settings = vec![("archive_interval_s".into(), "0.5".into())];
     let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
     let (receiver, alice) = (Receiver::start(Behaviour::Accept).await.unwrap(), cluster.alice.public());
+    // A file in the way keeps the archive from holding copies, which would hide a fault of the backup.
+    cluster.local.archive_dirs().iter().for_each(|store| fs::write(store.join("lockers"), "").unwrap());
     let start =
         |disk: &Disk, flags: &[&str]| index_on(&cluster, 0, &[disk.location()], &[&LOOPBACK, flags].concat());
     let disk = Disk::empty(is_postgres).await.unwrap();
@@ -91,14 +92,41 @@ async fn a_stopped_file_is_whole_and_a_killed_ones_log_is_never_laid_over_a_back
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_webhook_outlasts_the_loss_of_its_database_without_a_backup() {
-    let (cluster, receiver) = (small_cluster().await, Receiver::start(Behaviour::Accept).await.unwrap());
-    let (start, alice) =
-        (|name| index_on(&cluster, 0, &sqlite(&cluster, name), &LOOPBACK), cluster.alice.public());
-    start("lost").api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
-    let test = async {
-        let listed = start("empty").api.get(alice, "webhooks").await.unwrap();
-        assert_eq!(listed["webhooks"][0]["url"], receiver.url, "the webhook is gone");
-    };
-    known_bug_async("webhooks-newer-than-their-backup", "the webhook is gone", test).await;
+async fn webhooks_outlast_an_old_or_empty_database_without_a_backup() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    for is_postgres in [false, true] {
+        let (receiver, shop) = (Receiver::start(Behaviour::Accept).await.unwrap(), new_key());
+        let (owner, gone) = (shop.public(), format!("{}/gone", receiver.url));
+        let start = |number, disk: &Disk| index_on(&cluster, number, &[disk.location()], &LOOPBACK);
+        let only_hook = async |index: &IndexProcess, url: &str| {
+            let look =
+                async || match &index.api.get(owner, "webhooks").await.unwrap()["webhooks"].as_array()?[..] {
+                    [hook] if hook["url"] == url => hook["id"].as_str().map(String::from),
+                    _ => None,
+                };
+            eventually(url, look).await
+        };
+        let (old, lost) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
+        let first = start(0, &old);
+        first.api.set_webhook(owner, &gone, Receiver::SECRET).await.unwrap();
+
+        let second = start(1, &lost);
+        let path = format!("webhooks/{}", only_hook(&second, &gone).await);
+        drop(first);
+        assert_eq!(IndexApi::answer(second.api.about(Method::DELETE, owner, &path)).await.unwrap().0, 204);
+        second.api.set_webhook(owner, &receiver.url, Receiver::SECRET).await.unwrap();
+        let empty = Disk::empty(false).await.unwrap();
+        only_hook(&start(2, &empty), &receiver.url).await;
+        drop(second);
+
+        // The shop asks nothing, and is paid while no index runs.
+        let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+        let index = start(0, &old);
+        eventually("the delivery", async || told(&receiver).take(&paid)).await;
+        only_hook(&index, &receiver.url).await;
+    }
+    let lockers = fs::read_dir(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
+    let copies = lockers.flat_map(|it| fs::read_dir(it.unwrap().path()).unwrap());
+    let copies = Vec::from_iter(copies.flat_map(|it| fs::read(it.unwrap().path())));
+    assert!(copies.len() >= 2 && !copies.iter().any(|it| String::from_utf8_lossy(it).contains("the tests")));
 }

@@ -37,7 +37,23 @@ async fn the_index_starts_beside_a_database_whose_tables_are_locked() {
     let databases = [sqlite(&cluster, "sound"), vec![server.url()]].concat();
     index_on(&cluster, 0, &databases, &[]).api.status().await.unwrap();
     server.run("BEGIN; LOCK state; PREPARE TRANSACTION 'held';").unwrap();
-    assert_eq!(balance(&index_on(&cluster, 0, &databases, &[]), owner).await, 0);
+    let index = index_on(&cluster, 0, &databases, &[]);
+    assert_eq!(balance(&index, owner).await, 0);
+    let sdk = tollgate_client::index::Index::new(tollgate_client::Endpoint::new(&index.api.url).unwrap());
+    sdk.unwrap().with_deadline(PATIENCE).check_ledger(cluster.ledger.id).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tables_of_the_release_are_upgraded_however_long_that_takes() {
+    let (cluster, disk) = (small_cluster().await, Disk::empty(true).await.unwrap());
+    let start =
+        async || balance(&index_on(&cluster, 0, &[disk.location()], &[]), cluster.alice.public()).await;
+    start().await;
+    let slow = "DROP TABLE queues, refills, revisions, changes;
+        CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(11); END';
+        CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER') EXECUTE FUNCTION dawdle()";
+    disk.run(slow).unwrap();
+    assert_eq!(start().await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,4 +93,24 @@ async fn a_database_that_is_far_behind_takes_no_other_back() {
         "{}",
         index.log()
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_falls_silent_is_set_apart_before_its_time_is_up() {
+    let (cluster, server) = (small_cluster().await, Postgres::new(&["fsync=off"]).await.unwrap());
+    let (other, databases) = (keys_apart(&cluster), [sqlite(&cluster, "sound"), vec![server.url()]].concat());
+    let (index, mut owners) = (index_on(&cluster, 0, &databases, &[]), [&cluster.alice, &other]);
+    owners.sort_by_key(|it| it.public());
+    // On a crowded machine it may have been apart already, so this is tried again.
+    let is_set_apart = async || {
+        mint(&cluster, owners[1], &[1], b"").await;
+        balance(&index, owners[1].public()).await;
+        let (logged, before) = (index.log().len(), balance(&index, owners[0].public()).await);
+        server.signal(Signal::STOP);
+        mint(&cluster, owners[0], &[1], b"").await;
+        assert_eq!(balance(&index, owners[0].public()).await, before + 1);
+        server.signal(Signal::CONT);
+        index.log()[logged..].find("database 2: it keeps the others waiting")
+    };
+    eventually("the silent database to be set apart", is_set_apart).await;
 }

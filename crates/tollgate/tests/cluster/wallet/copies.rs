@@ -49,6 +49,7 @@ async fn refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release
     let (shop, mut record) = old_shop(&bob, &[10, 45, 45, 45]);
     let sale = bob.run(&format!("pay {} 100", shop.address("address")))["id"].as_str().unwrap().to_owned();
 
+    let backup = shop.copy("backup", "");
     // Release 1.0.0 paid this refund straight from the invoice's key, so the main key's feed lacks it.
     let coin: Input = serde_json::from_value(record["coins"].as_array_mut().unwrap().remove(0)).unwrap();
     let reference = format!("refund:{}", &sale[..56]);
@@ -68,6 +69,7 @@ async fn refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release
     shop.run(&format!("refund {sale} 40"));
     shop.run(&format!("refund {sale} 40"));
     shop.refuses(&format!("refund {sale} 40"), "10 of that payment is left");
+    backup.refuses(&format!("refund {sale} 20 --deadline 90"), "10 of that payment is left");
     key_alone.refuses(&format!("refund {sale} 40"), "of that payment is left");
     assert_eq!(shop.run("balance")["balance"], "155");
 }
@@ -293,4 +295,28 @@ async fn wallets_that_have_searched_once_go_on_without_the_feed() {
         shop.run(&receive);
         till.refuses(&receive, "not known");
     }
+}
+
+#[tokio::test]
+async fn a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let (till, [sale, _]) = (shop.copy("till", ""), bob.pay(&shop.address("address"), 100));
+    shop.run(&format!("pay {} 100 --reference refund:{}", bob.address("address"), &sale[..56]));
+    till.refuses(&format!("receive {sale} --deadline 90"), "refunds have left 0");
+}
+
+#[tokio::test]
+async fn a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_copy() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let [sale, _] = bob.pay(&shop.address("address --invoice a"), 100);
+    let reference = shop.key().for_invoice("a").public();
+    let receipt = shop.run(&format!("pay {} 1000 --reference {reference}", shop.address("address")));
+    let mut record: Value = serde_json::from_slice(&fs::read(shop.record()).unwrap()).unwrap();
+    let event =
+        json!({ "event": "sent", "id": receipt["id"], "reference": reference, "coins": receipt["coins"] });
+    record["history"].as_array_mut().unwrap().push(event);
+    fs::write(shop.record(), record.to_string()).unwrap();
+    shop.refuses(&format!("receive {sale} --invoice a --deadline 90"), "by a call that was killed");
 }

@@ -80,7 +80,7 @@ pub fn refund_reference(payment: PaymentId) -> String {
 impl Index {
     /// The token needs the `feed` scope for the owners that it asks about.
     pub fn new(endpoint: Endpoint) -> Result<Self, IndexError> {
-        let http = endpoint.http()?.build()?;
+        let http = endpoint.http()?.redirect(reqwest::redirect::Policy::none()).build()?;
         Ok(Self { endpoint, http, deadline: Timeouts::default().deadline })
     }
 
@@ -94,7 +94,8 @@ impl Index {
         struct Status {
             ledger: LedgerId,
         }
-        let Status { ledger } = self.ask(|| self.http.get(format!("{}/v1/index", self.endpoint))).await?;
+        let Status { ledger } =
+            self.ask(|| self.http.get(format!("{}/v1/index?any_database=true", self.endpoint))).await?;
         if ledger == expected { Ok(()) } else { Err(IndexError::OtherLedger(ledger)) }
     }
 

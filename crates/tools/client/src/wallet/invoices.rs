@@ -83,6 +83,9 @@ impl Wallet {
             let first_coin = offer.first_coin.map_or(offer.coin, |it| it.coin);
             if !matches!(self.client.coin(first_coin).await?, CoinState::Unspent(_)) {
                 self.search_for(0, |trail| [trail.refund_anchor(offer.first_coin)]).await?.require()?;
+            } else if self.holdings.trail.complete_in.is_none() {
+                // A refund of release 1.0.0 need not have. This command must work without the feed too.
+                self.catch_up(self.client.timeouts.deadline).await?;
             }
             self.refuse_if_refunded(&offer, due).await?;
             self.keep_offer(&offer, None)?;

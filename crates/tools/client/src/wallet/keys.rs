@@ -16,6 +16,10 @@ pub(super) struct OwnKeys {
 }
 
 impl OwnKeys {
+    pub fn new(main: PublicKey, of_invoices: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self { main, all: of_invoices.into_iter().chain([main]).collect() }
+    }
+
     pub fn main(&self) -> PublicKey {
         self.main
     }
@@ -49,6 +53,6 @@ impl Wallet {
             WalletEvent::Sent { .. } => None,
         });
         let offered = self.holdings.offered.iter().map(|(coin, _)| coin.owner);
-        OwnKeys { main: self.owner(), all: received.chain(offered).chain([self.owner()]).collect() }
+        OwnKeys::new(self.owner(), received.chain(offered))
     }
 }

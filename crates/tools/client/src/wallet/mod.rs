@@ -90,6 +90,9 @@ struct Holdings {
     /// The coins at invoices' keys that `receive` has begun to take, each with its invoice.
     #[serde(default)]
     offered: Vec<(Input, String)>,
+    /// Coins at invoices' keys that a copy has spent out of sight of the main key's feed, each with a later timestamp.
+    #[serde(default)]
+    spent_unseen: Vec<(Input, u64)>,
     /// Coins that do not count until the ledger says that they are unspent.
     #[serde(default)]
     unconfirmed: Vec<Input>,

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, RANDOM_NONCES, SecretKey};
+use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey, RANDOM_NONCES, SecretKey};
 
 use super::invoices::Offer;
 use super::once::unless_beaten;
@@ -107,6 +107,15 @@ impl Wallet {
     /// Call it when the wallet is opened. A receipt that is then in doubt is of a call that was killed, or that was still
     /// running when the folder was copied.
     pub(super) fn note_interrupted_receipts(&mut self) {
+        // Release 1.0.0 kept a receipt in the history until its call had ended.
+        for event in &self.holdings.history {
+            if let WalletEvent::Sent { id, reference, coins } = event
+                && coins.iter().all(|it| it.owner == self.key.public())
+                && reference.parse::<PublicKey>().is_ok()
+            {
+                self.holdings.interrupted_receipts.insert(*id);
+            }
+        }
         if let Some(receipt) = self.in_doubt().filter(|it| self.keys().is_receipt(it)).map(|it| it.id()) {
             self.holdings.interrupted_receipts.insert(receipt);
             self.set_aside_doubt();

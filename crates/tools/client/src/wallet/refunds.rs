@@ -37,6 +37,7 @@ impl Wallet {
         loop {
             let needed = amount.map_or(paid, Amount::get);
             self.search_for(needed, |trail| [trail.refund_anchor(first_coin)]).await?.require()?;
+            self.search_invoice_keys(timestamp_us).await?;
             let left = self.left_of(id, paid).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };

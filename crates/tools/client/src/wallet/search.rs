@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
-use tollgate_payment::{Expiry, Input, PaymentId};
+use tollgate_payment::{Expiry, Input, PaymentId, SignedPayment};
 
 use super::{LOOKUPS_AT_ONCE, Wallet, WalletError, WalletEvent};
 use crate::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
 use crate::{Client, CoinState, Present};
 
+/// The most that one call of the feed takes.
+const OWNERS_AT_ONCE: usize = 1024;
 const HURRY_EVERY: Duration = Duration::from_millis(50);
 
 /// Whether a wallet knows all the coins of its key.
@@ -82,7 +84,12 @@ impl Wallet {
                         .in_doubt
                         .as_ref()
                         .is_some_and(|own| own.payment().inputs().any(|input| input == coin));
-                    holdings.is_stale |= known.contains(&coin) && !is_our_doing;
+                    if known.contains(&coin) && !is_our_doing {
+                        holdings.is_stale = true;
+                        holdings
+                            .spent_unseen
+                            .extend((coin.owner != self.key.public()).then_some((coin, u64::MAX)));
+                    }
                 }
                 CoinState::MaybeLost { for_good: true } => holdings.is_stale = true,
                 CoinState::MaybeLost { for_good: false } | CoinState::NotFound => {
@@ -141,6 +148,7 @@ impl Wallet {
             Ok(present) => present,
             Err(error) => return Ok(Search::Incomplete(FeedError::Unavailable(error.to_string()))),
         };
+        self.holdings.spent_unseen.iter_mut().for_each(|(_, by_us)| *by_us = present.latest().1.min(*by_us));
         let (client, cursor) = (self.client.clone(), self.holdings.trail.cursor());
         let feed = &mut FeedReader::new(client.endpoints(), cursor, OwnerFilter::of([self.owner()]))
             .expect("a client has an endpoint");
@@ -177,7 +185,30 @@ impl Wallet {
             moved.extend(spent.into_iter().filter(|coin| coin.owner != keys.main()));
         };
         self.holdings.coins.retain(|coin| !moved.contains(coin));
+        self.holdings.spent_unseen.retain(|(coin, _)| !moved.contains(coin));
         Ok(outcome)
+    }
+
+    /// Finds what copies have paid straight from invoices' keys, as release 1.0.0 did, unless that was all before this time.
+    pub(super) async fn search_invoice_keys(&mut self, timestamp_us: u64) -> Result<(), WalletError> {
+        let unseen = self.holdings.spent_unseen.iter().filter(|(_, by_us)| *by_us >= timestamp_us);
+        let (owners, keys, deadline) =
+            (Vec::from_iter(unseen.map(|it| it.0.owner)), self.keys(), self.deadline());
+        for owners in owners.chunks(OWNERS_AT_ONCE) {
+            let (present, filter) = (self.client.present().await?, OwnerFilter::of(owners.iter().copied()));
+            let mut feed = FeedReader::new(self.client.endpoints(), FeedCursor::default(), filter)
+                .expect("a client has an endpoint");
+            while !present.is_reached_by(feed.cursor()) {
+                let late = || Err(FeedError::Unavailable("time ran out; give a longer deadline".into()));
+                let payments = timeout_at(deadline, feed.next()).await.unwrap_or_else(|_| late());
+                for it in payments.map_err(WalletError::NotKnown)? {
+                    self.holdings.trail.note_if_sent(&keys, SignedPayment::decode(it.signed)?.payment());
+                }
+            }
+            self.holdings.spent_unseen.retain(|(coin, _)| !owners.contains(&coin.owner));
+            self.save()?;
+        }
+        Ok(())
     }
 }
 

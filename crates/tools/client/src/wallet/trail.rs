@@ -116,7 +116,7 @@ impl Trail {
         self.note_if_sent(keys, payment);
     }
 
-    fn note_if_sent(&mut self, keys: &OwnKeys, payment: &Payment) {
+    pub fn note_if_sent(&mut self, keys: &OwnKeys, payment: &Payment) {
         let reference = str::from_utf8(payment.reference()).ok();
         if let Some(reference) = reference.filter(|it| !it.is_empty() && keys.made(payment)) {
             self.sent.entry(reference.into()).or_default().insert(payment.id(), payment.outputs().collect());
@@ -177,5 +177,30 @@ impl Trail {
 
     pub fn sent(&self, reference: &str) -> impl Iterator<Item = (&PaymentId, &Vec<Output>)> + use<'_> {
         self.sent.get(reference).into_iter().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Draft, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn copies_agree_on_the_head_in_whichever_order_the_payments_of_one_timestamp_come() {
+        let owner = SecretKey::from_seed(&[1; 32]).public();
+        let sale = |nonce| Draft::mint(nonce, vec![Output { owner, amount: Amount::new(5).unwrap() }]);
+        let [first, second] = [[1, 2], [2, 1]].map(|order| {
+            let mut trail = Trail::default();
+            for nonce in order {
+                trail.count(
+                    &OwnKeys::new(owner, []),
+                    7,
+                    &Draft { reference: "a".into(), ..sale(nonce) }.seal().unwrap(),
+                );
+            }
+            trail.head().unwrap()
+        });
+        assert_eq!(first, second);
     }
 }

@@ -60,7 +60,7 @@ impl Servers {
         })
     }
 
-    /// A session that `writes` passes over standbys.
+    /// A session that `writes` passes over standbys, and so does any other if the URL names several hosts.
     pub async fn connect(&self, writes: bool) -> Result<Session> {
         let session = self.connect_to_any(writes).await?;
         self.sessions_last.get_or_try_init(|| self.refuse_pooler(&session)).await?;
@@ -134,7 +134,7 @@ impl Servers {
 
     async fn connect_to(&self, number: usize, writes: bool) -> Result<Session> {
         let mut config = self.configs[number].clone();
-        if writes {
+        if writes || self.configs.len() > 1 {
             config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
         let (client, socket) = config.connect(self.tls.clone()).await?;

@@ -109,10 +109,7 @@ impl Pool {
         connection.execute_batch(SETTINGS)?;
         connection.execute_batch(if writes { WRITER_SETTINGS } else { "" })?;
         if writes && self.checkpoints.get().is_none() {
-            // A log's first commit must leave the schema as the file has it.
-            connection.execute_batch("BEGIN IMMEDIATE")?;
-            stale_log::count_commit(&connection)?;
-            connection.execute_batch("COMMIT")?;
+            stale_log::begin_counting(&connection)?;
             _ = self.checkpoints.set(Checkpoints::start(self.connect(false)?, self.writer.clone())?);
         }
         Ok(connection)

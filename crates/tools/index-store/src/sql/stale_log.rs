@@ -27,9 +27,31 @@ struct Stamp {
     schema: u32,
 }
 
+/// Call it before a process first writes, since a log's first commit must leave the schema as the file has it.
+pub(super) fn begin_counting(connection: &Connection) -> Result<()> {
+    let commit = || {
+        connection.execute_batch("BEGIN IMMEDIATE")?;
+        count_commit(connection)?;
+        anyhow::Ok(connection.execute_batch("COMMIT")?)
+    };
+    // Every file of version 1.0.0 has a count of 0, so no log may follow on from that.
+    if commits(connection)? == 0 {
+        commit()?;
+    }
+    if commits(connection)? == 1 {
+        let is_busy: bool = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        ensure!(!is_busy, "another connection is using its log");
+    }
+    commit()
+}
+
+fn commits(connection: &Connection) -> Result<i32> {
+    Ok(connection.query_row("PRAGMA user_version", [], |row| row.get(0))?)
+}
+
 /// Call it in each transaction that changes anything.
 pub(super) fn count_commit(connection: &Connection) -> Result<()> {
-    let count: i32 = connection.query_row("PRAGMA user_version", [], |row| row.get(0))?;
+    let count = commits(connection)?;
     Ok(connection.execute_batch(&format!("PRAGMA user_version = {}", count.wrapping_add(1)))?)
 }
 

@@ -20,14 +20,14 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes, routing::get};
-use futures::future::try_join_all;
-use serde::Serialize;
+use futures::future::{select_ok, try_join_all};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tollgate_api::ApiError;
 use tollgate_client::Client;
 use tollgate_payment::LedgerId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::{IntoResponses, OpenApi, ToSchema};
+use utoipa::{IntoParams, IntoResponses, OpenApi, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::grants::Grants;
@@ -152,15 +152,29 @@ struct IndexStatus {
     complete: Complete,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct IndexQuery {
+    /// Go by the first database that answers, as a caller may that needs only the ledger's ID.
+    any_database: Option<bool>,
+}
+
 /// How far the index has come for all owners
 ///
 /// It needs no credential, and fails unless every database answers.
-#[utoipa::path(get, path = "/v1/index", tag = "index", security(()), responses(
+#[utoipa::path(get, path = "/v1/index", tag = "index", security(()), params(IndexQuery), responses(
     (status = 200, body = IndexStatus, description = "The slowest database decides."),
+    (status = 400, body = ApiError, description = "The request is malformed."),
     (status = 503, body = ApiError, description = "A database does not answer."),
 ))]
-async fn get_index(State(api): State<Arc<Api>>) -> Reply<IndexStatus> {
-    let all = try_join_all(api.progress.iter().map(Progress::next)).await?;
+async fn get_index(
+    State(api): State<Arc<Api>>,
+    request::Query(query): request::Query<IndexQuery>,
+) -> Reply<IndexStatus> {
+    let all = match query.any_database {
+        Some(true) => vec![select_ok(api.progress.iter().map(Progress::next).map(Box::pin)).await?.0],
+        _ => try_join_all(api.progress.iter().map(Progress::next)).await?,
+    };
     let (epoch, until_us) = all.into_iter().min().unwrap_or_default();
     Ok(Json(IndexStatus { ledger: api.index.ledger, complete: Complete::new(epoch, until_us) }))
 }

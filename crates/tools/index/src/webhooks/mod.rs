@@ -3,7 +3,9 @@
 //! Each hook has one round under way at a time, in a task of its own. Hooks that are failing have their own share of the
 //! tasks, and each receiver only a part of a share. So however many are dead, the others' rounds find room.
 
+pub(crate) mod copies;
 mod guard;
+mod locker;
 mod message;
 mod retries;
 mod share;

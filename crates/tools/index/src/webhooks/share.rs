@@ -50,3 +50,22 @@ impl Share {
         (Arc::strong_count(seats) <= room.div_ceil(4)).then(|| seats.clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_retry_finds_room_beside_thousands_of_receivers_that_hang() {
+        let mut share = Share::new(true);
+        for port in 1..3000 {
+            if share.seat(&format!("http://127.0.0.1:{port}")).is_some() {
+                share.rounds.spawn(std::future::pending());
+            }
+        }
+        let seat = share.seat("http://127.0.0.1:3000");
+        tollgate_known_bug::known_bug("many-dead-receivers", "no room", || {
+            assert!(seat.is_some(), "no room")
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! Merging an owner's hooks with a copy of them, either of which may be the older.
+//!
+//! Of two versions of a hook, the one that was changed later wins. Only a recorded removal removes a hook, so a database or a
+//! copy that merely lacks one takes nothing away.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::PublicKey;
+
+use crate::database::partition_key;
+use crate::sql::{Access, Transaction, Value, row};
+use crate::{Database, Hook, HookId, hooks};
+
+/// Of each owner, so many of the latest changes are remembered, and those of the hooks that it still has.
+const KEPT_CHANGES: u32 = 256;
+
+pub type HookVersions = BTreeMap<HookId, HookVersion>;
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HookVersion {
+    /// Zero for a hook of version 1.0.0, or from a backup.
+    changed_us: u64,
+    /// With the time after which it is sent payments. `None` if it was removed.
+    hook: Option<(Hook, u64)>,
+}
+
+impl Database {
+    /// Those that have or had a hook.
+    pub async fn owners_with_hooks(&self) -> Result<Vec<PublicKey>> {
+        let mut look = self.pool.begin(Access::Glance).await?;
+        let rows = look.run("SELECT owner FROM hooks UNION SELECT owner FROM changes", row![]).await?;
+        look.commit().await?;
+        rows.iter().map(|row| row[0].decode()).collect()
+    }
+
+    /// Takes over what is newer in the copy, and returns what the copy should be.
+    pub async fn merge_hooks(&self, owner: PublicKey, copy: &HookVersions) -> Result<HookVersions> {
+        let newer = |own: &HookVersions| {
+            Vec::from_iter(
+                copy.iter().filter(|(id, it)| own.get(*id).is_none_or(|own| own.changed_us < it.changed_us)),
+            )
+        };
+        let (mut look, _) = self.begin(Access::Read).await?;
+        let mut own = versions(&mut look, owner).await?;
+        look.commit().await?;
+        if !newer(&own).is_empty() {
+            let (mut transaction, _) =
+                self.begin(Access::Durable(partition_key(&owner) % self.partitions())).await?;
+            for (id, version) in newer(&versions(&mut transaction, owner).await?) {
+                adopt(&mut transaction, owner, *id, version).await?;
+            }
+            own = versions(&mut transaction, owner).await?;
+            transaction.commit().await?;
+        }
+        let mut merged = Vec::from_iter(HookVersions::from_iter(copy.clone().into_iter().chain(own)));
+        merged.sort_by_key(|(_, it)| Reverse((it.hook.is_some(), it.changed_us)));
+        Ok(merged.into_iter().take(KEPT_CHANGES as usize).collect())
+    }
+}
+
+/// Notes that a request has just set or removed the hook.
+pub(crate) async fn note_change(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+    id: HookId,
+    is_removed: bool,
+) -> Result<()> {
+    let sql = "SELECT max(time) FROM changes WHERE owner = $1";
+    let last_us = transaction.run(sql, row![&owner.0[..]]).await?[0][0].number();
+    let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    record(transaction, owner, id, now_us.max(last_us + 1), is_removed).await?;
+    let sql = "DELETE FROM changes WHERE owner = $1 AND removed = 1
+        AND id NOT IN (SELECT id FROM changes WHERE owner = $1 ORDER BY time DESC LIMIT $2)";
+    transaction.run(sql, row![&owner.0[..], KEPT_CHANGES]).await.map(drop)
+}
+
+async fn record(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+    id: HookId,
+    time_us: u64,
+    is_removed: bool,
+) -> Result<()> {
+    let sql =
+        "INSERT INTO changes VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET time = $3, removed = $4";
+    transaction.run(sql, row![&id[..], &owner.0[..], time_us, u32::from(is_removed)]).await.map(drop)
+}
+
+async fn versions(transaction: &mut Transaction<'_>, owner: PublicKey) -> Result<HookVersions> {
+    let sql = "SELECT id, (SELECT time FROM changes WHERE changes.id = hooks.id AND removed = 0), hook, since
+        FROM hooks WHERE owner = $1
+        UNION ALL SELECT id, time, NULL, 0 FROM changes
+        WHERE owner = $1 AND removed = 1 AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
+    let mut versions = HookVersions::new();
+    for row in transaction.run(sql, row![&owner.0[..]]).await? {
+        let hook = if row[2] == Value::Null { None } else { Some((row[2].decode()?, row[3].number())) };
+        versions.insert(row[0].decode()?, HookVersion { changed_us: row[1].number(), hook });
+    }
+    Ok(versions)
+}
+
+/// A hook that is new here has no queue, and so is [refilled](crate::refill) like one from a backup.
+async fn adopt(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+    id: HookId,
+    version: &HookVersion,
+) -> Result<()> {
+    if let Some((hook, since_us)) = &version.hook {
+        let sql =
+            "INSERT INTO hooks (id, owner, hook, since, due, free, failing) VALUES ($1, $2, $3, $4, 0, 0, 0)";
+        transaction.run(sql, row![&id[..], &owner.0[..], Value::encode(hook), *since_us]).await?;
+        // The table's trigger keeps a row that was there.
+        let sql = "UPDATE hooks SET hook = $2, due = free WHERE id = $1";
+        transaction.run(sql, row![&id[..], Value::encode(hook)]).await?;
+    } else {
+        hooks::remove(transaction, owner, id).await?;
+    }
+    record(transaction, owner, id, version.changed_us, version.hook.is_none()).await
+}

@@ -1,0 +1,24 @@
+# A webhook that was newer than the backup of its database was lost with that database
+
+- **Found by:** a reviewer of the manual (a model).
+- **Outcome:** Fixed.
+- **Test:** `webhooks_outlast_an_old_or_empty_database_without_a_backup`, and `sdk/amid_faults.py` with each SDK.
+- **Cost:** A change of a webhook reads each store twice and writes it once, and waits up to 4 s while one is down. Each process reads every owner's copy at its start, after a database's failure, and hourly. Indexes that share a token share their webhooks.
+
+## The cause
+
+Webhooks and their secrets are the only state of the index that the feed cannot bring back, and each was in one database.
+
+## The fix
+
+Nodes keep a *locker* for the index's token in every store, through the new call `UseLocker`. The index keeps there one object for each owner, sealed with a key that it derives from that token.
+It merges the copy and the database hook by hook: the later change wins, and only a recorded removal removes anything. A hook that comes back is sent its payments as one from a backup is.
+
+The copy does not help if the database is lost before a failed write to the archive has been repeated, or together with the index's token, as in a restore of the ledger. So backups are still advised.
+
+## What lost
+
+- **A copy in the index's other databases.** The default index has one disk.
+- **The index writes to the archive itself.** A server that faces merchants could then replace the ledger's files.
+- **The directory.** Every node holds all of it, and merchants would decide its size.
+- **Refusing a change until it is copied.** Nobody could then set a webhook while a store is down, or before the nodes are upgraded.
