@@ -19,6 +19,7 @@
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
+- [A backup of 1.0.0's SQLite file was opened under the upgraded file's log](backup-of-the-release-fitted-any-log.md)
 - [A payer's backup paid a request again](backup-paid-a-request-again.md)
 - [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
 - [A backup with a receipt in doubt took its invoice again](backup-with-a-receipt-in-doubt.md)
@@ -51,6 +52,7 @@
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
 - [If the index's machine died amid a `COPY`, no index could use that database](dead-index-holds-locks.md)
 - [A dead receiver with thousands of webhooks delayed other merchants](dead-receiver-with-many-webhooks.md)
+- [A webhook that was deleted and put back was not told of a restore](deleted-hook-missed-the-restore.md)
 - [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
@@ -58,6 +60,7 @@
 - [Drained nodes that were switched off kept a restarted cluster from accepting payments](drained-nodes-on-the-panel.md)
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
+- [A dump of `hooks` deadlocked with the running index, and was dropped whole](dump-deadlocked-with-the-index.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
@@ -125,6 +128,8 @@
 - [The index hung at its start, with two schemas or beside one hung database](index-hangs-at-its-start.md)
 - [The index's listener lacked the guards of a node's](index-listener-lacks-guards.md)
 - [The index did not work on a drill](index-on-a-drill.md)
+- [After a restart of the primary, the index went on reading from its standby](index-read-from-a-standby.md)
+- [An index of 1.0.0 with very many webhooks could not be upgraded](index-upgrade-timed-out.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
 - [Just after a rotation, a command was told the old issuer, and the guide's test failed now and then](issuer-just-after-a-rotation.md)
 - [The admin's folder was enough to take a ledger for good](issuer-was-its-own-recovery.md)
@@ -197,6 +202,7 @@
 - [One zone could come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
 - [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
+- [Beside 400 open orders, Go's and TypeScript's wait for a paid invoice timed out](open-orders-starved-a-paid-one.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
 - [With most nodes down, no critical alert fired](outage-raised-no-critical-alert.md)
@@ -223,6 +229,7 @@
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
 - [Probes and an alarm ignored what the shards were doing](probes-and-alarms-ignored-the-shards.md)
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
+- [Python's `expiry()` waited 30 s for a dead shard that the payment did not need](python-expiry-waited-for-a-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
@@ -238,6 +245,7 @@
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
+- [A wallet repeated a refund that a restore had lost in a new shard](refund-lost-in-a-new-shard.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
 - [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
@@ -245,6 +253,7 @@
 - [A refused `witness abandon` left its note](refused-abandonment-leaves-a-note.md)
 - [A refused repair held up the others](refused-repair-holds-up-others.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
+- [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
@@ -284,6 +293,7 @@
 - [A restored node ran the old cluster's logs, and stopped the new cluster](restored-node-runs-old-data.md)
 - [`plan --retire` stopped a cluster for good, and then refused](retires-and-then-refuses.md)
 - [`plan --retire` took abandoned witnesses for a quorum](retiring-the-abandoned-witnesses.md)
+- [A database that was down when `--readers` changed ended the index when it returned](returning-database-ended-the-index.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
@@ -322,6 +332,7 @@
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
+- [A silent database stalled the owners of the others](slow-database-stalled-the-others.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
 - [One slow store stopped all archiving](slow-store-stops-archiving.md)
 - [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)
@@ -355,6 +366,7 @@
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
+- [Two tills took one invoice, if its two payments had one timestamp](tied-payments-took-an-invoice-twice.md)
 - [`feed --since 10min` left out payments after an outage](time-ago-by-the-clock.md)
 - [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
@@ -403,10 +415,12 @@
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
 - [After a restore, one slow clock got every payment of a wallet rejected](wallet-follows-a-slow-clock.md)
+- [An upgraded wallet missed some of what 1.0.0 had done](wallet-missed-what-the-release-did.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
 - [A wallet paid no request and took no invoice while any shard or the archive was down](wallet-stopped-by-an-outage.md)
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
+- [A webhook that was newer than the backup of its database was lost with that database](webhooks-newer-than-their-backup.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)

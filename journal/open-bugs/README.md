@@ -15,6 +15,7 @@
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
 - [A snapshot can replace a replica whose history parted within one term](fork-within-a-term.md)
+- [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
@@ -28,4 +29,3 @@
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
-- [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
