@@ -15,13 +15,13 @@ Only a node's view listed the revoked names. So a node that had been down or cut
 ## The fix
 
 - Every channel from a node to a witness begins with the revoked names. The witness stores them among its marks, and checks each request against them.
-- So the names are in the witnesses' copies in the archive. Every process reads those before it serves its peer port, and a node on an empty disk does so before it asks a seed. A node that finds its own name stops.
+- So the names are in the witnesses' copies in the archive. Every process reads those before it serves its peer port, and a node on an empty disk does so before it asks a seed. So does `restore plan`, before it asks the witnesses. A node that finds its own name stops.
 - A removal succeeds once each process has saved it, or refuses connections after the archive has shown it.
 
 ## Options that we rejected without building them
 
 - A lease, as for tokens. A process needs its peers to get one, so it cannot refuse them while it has none.
-- Waiting for a store at every start. No process could then restart during an outage of the archive, through which payments must go on. So one that lacks the removal on its disk, and also reaches no store, takes the certificate until the first node tells it.
+- Waiting for a store at every start. No process could then restart during an outage of the archive, through which payments must go on. That [leaves a gap](../open-bugs/removal-unknown-without-the-archive.md).
 
 ## A false lead
 

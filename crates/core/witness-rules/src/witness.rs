@@ -18,6 +18,12 @@ pub enum Record {
     Revoked(String),
 }
 
+impl Record {
+    pub fn into_revoked_name(self) -> Option<String> {
+        if let Self::Revoked(name) = self { Some(name) } else { None }
+    }
+}
+
 /// Keeps the mark with the highest number of each group, for ever.
 ///
 /// **Nothing that it returns may leave the process until every record that [`Witness::take_unsynced`] has by then is synced.**

@@ -22,6 +22,8 @@ const AUTHORITY_DAYS: u32 = 20 * 365;
 pub struct Authority {
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
+    /// The names that its [operators](Self::operator) refuse.
+    revoked: Vec<String>,
 }
 
 impl Authority {
@@ -33,7 +35,11 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = new_key()?;
-        Ok(Self { certificate_pem: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
+        Ok(Self {
+            certificate_pem: params.self_signed(&key)?.pem(),
+            issuer: Issuer::new(params, key),
+            revoked: Vec::new(),
+        })
     }
 
     pub fn load(folder: &Path) -> Result<Self, Error> {
@@ -42,7 +48,7 @@ impl Authority {
             .map_err(|_| Error::Malformed("authority's key"))?;
         let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key)
             .map_err(|_| Error::Malformed("authority's certificate"))?;
-        Ok(Self { certificate_pem, issuer })
+        Ok(Self { certificate_pem, issuer, revoked: Vec::new() })
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
@@ -73,7 +79,15 @@ impl Authority {
 
     /// An identity with which a command calls witnesses. It lasts a day, and is never saved.
     pub fn operator(&self) -> Result<Identity, Error> {
-        Identity::new(&self.issue_as(Role::Operator, "operator", &[], SystemTime::now() + DAY)?)
+        let identity =
+            Identity::new(&self.issue_as(Role::Operator, "operator", &[], SystemTime::now() + DAY)?)?;
+        identity.revoke(self.revoked.clone());
+        Ok(identity)
+    }
+
+    /// Has every later [operator](Self::operator) refuse the certificates with these names.
+    pub fn refuse(&mut self, names: impl IntoIterator<Item = String>) {
+        self.revoked.extend(names);
     }
 
     /// Signs a statement for the node that has set this [challenge](crate::Challenge).

@@ -27,8 +27,12 @@ pub async fn revoked_in_archive(stores: &[StoreOpener], cluster: Option<ClusterI
             Vec::new()
         })
     };
-    let name = |record| if let Record::Revoked(name) = record { Some(name) } else { None };
-    join_all(stores.iter().map(read)).await.into_iter().flatten().filter_map(name).collect()
+    join_all(stores.iter().map(read))
+        .await
+        .into_iter()
+        .flatten()
+        .filter_map(Record::into_revoked_name)
+        .collect()
 }
 
 async fn read_copies(store: &StoreOpener, cluster: Option<ClusterId>) -> Result<Vec<Record>> {

@@ -118,8 +118,8 @@ async fn a_removal_does_not_succeed_while_a_process_that_may_be_running_has_not_
 }
 
 /// A witness's key opens no port, but nodes must not take its answers either.
-#[tokio::test]
-async fn a_node_that_missed_a_witness_s_removal_does_not_speak_to_it() {
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_node_that_missed_its_removal_nor_a_restore_speaks_to_a_witness() {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
     cluster.local.add_witness(None).unwrap();
     cluster.local.start().await.unwrap();
@@ -144,4 +144,16 @@ async fn a_node_that_missed_a_witness_s_removal_does_not_speak_to_it() {
         () = eventually("the node to refuse it", is_refused) => {}
         Ok(_) = timeout(PATIENCE, greetings.recv()) => panic!("a node has spoken to a removed witness"),
     }
+    let plan = cluster
+        .local
+        .command()
+        .current_dir(cluster.local.dir())
+        .args(["restore", "plan", "--retire"])
+        .output()
+        .unwrap();
+    assert!(greetings.try_recv().is_err(), "a restore has spoken to a removed witness");
+    assert!(
+        String::from_utf8_lossy(&plan.stderr).contains("the certificate of witness-1 is revoked"),
+        "{plan:?}"
+    );
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use tollgate_archive::Notebook;
+use tollgate_archive::{Notebook, WitnessCopy};
 use tollgate_pki::Authority;
 use tollgate_witness::{ClusterId, admit_restore};
-use tollgate_witness_rules::{Note, Notes, PlannedStores};
+use tollgate_witness_rules::{Note, Notes, PlannedStores, Record};
 
 use crate::{OldEpoch, Testimony};
 
@@ -45,9 +45,16 @@ impl<'a> Succession<'a> {
     pub async fn look(
         old: &'a OldEpoch,
         locations: Vec<String>,
-        admin: OldAdmin,
+        mut admin: OldAdmin,
         stated: Statements,
     ) -> Result<Self> {
+        // The admin's folder still has the addresses of witnesses that were removed.
+        if let Some((authority, _)) = &mut admin.witnesses {
+            let copies = old.stores.iter().map(|it| WitnessCopy::read_all(it, old.ledger(), old.number()));
+            authority.refuse(
+                try_join_all(copies).await?.into_iter().flatten().filter_map(Record::into_revoked_name),
+            );
+        }
         let books = old.archives.iter().zip(locations).map(|(it, at)| Notebook::open(it, at, rand::random()));
         let (books, (notes, testimony)) = (try_join_all(books).await?, Default::default());
         let cluster = ClusterId { ledger: old.ledger(), epoch: old.number() };
