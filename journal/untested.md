@@ -14,7 +14,6 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | --- | --- |
 | A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
 | A node that is paused with both its clocks serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
-| A client that knows the issuer's policy and a set's name can delay its import. | [entry](decisions/issuer-rotation.md) |
 
 ## Stops and delays
 

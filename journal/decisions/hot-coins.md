@@ -213,7 +213,8 @@ demanded that only after a split, and `crowded-crash` missed the bug in the nint
 
 - **The storm's spread is the worst of 13 storms,** so the aim is missed if the sender is preempted in just one of them.
 - **A chain is kept from queueing only by its client.** A client that keeps far more links in flight can still delay its shard's
-  other users, until validators find the shard congested.
+  other users, until validators find the shard congested. In one run on a shared machine, 60,000 links at once took another token's
+  median from 7 ms to 12 ms, and none of its payments was refused.
 - **A chain needs CPU to spare.** Eight cores that carry half of their capacity have too little left for 50,000 links a second.
   Beside 40,000 payments they made 44,230 (shared).
 - **A starved machine broke the 10 s of promise 3.** `early-children --seconds 16 --capacity 1000 --coins 20000` ran

@@ -1,6 +1,7 @@
 # Open bugs
 
 - [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
+- [A client can delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [An abandonment needs further steps that it does not name](abandoning-needs-more-steps.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
@@ -20,6 +21,9 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
+- [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
+- [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
+- [Without the archive, a process may start unaware of a removal](removal-unknown-without-the-archive.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use tokio::time::timeout;
+use tollgate_known_bug::known_bug_async;
 use tollgate_local::{LocalNode, Spec};
 use tollgate_mesh::{Channel, ChannelReader, Messages};
 use tollgate_pki::{Credentials, Identity, Role};
@@ -156,4 +157,24 @@ async fn neither_a_node_that_missed_its_removal_nor_a_restore_speaks_to_a_witnes
         String::from_utf8_lossy(&plan.stderr).contains("the certificate of witness-1 is revoked"),
         "{plan:?}"
     );
+}
+
+#[tokio::test]
+async fn a_witness_without_its_disk_and_the_archive_refuses_a_removed_node() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    remove(&cluster).await;
+    cluster.local.cut_power();
+    fs::remove_dir_all(cluster.local.witness(0).data_dir()).unwrap();
+    cluster.local.archive_dirs().iter().for_each(|store| fs::remove_dir_all(store).unwrap());
+    cluster.local.witness_mut(0).start().unwrap();
+    let dial = async || {
+        let refusal = dial(&cluster, &key, 0).await.map(drop).expect_err("the witness let it in");
+        refusal.to_string().contains(REFUSED).then_some(())
+    };
+    known_bug_async(
+        "removal-unknown-without-the-archive",
+        "the witness let it in",
+        eventually("a refusal", dial),
+    )
+    .await;
 }
