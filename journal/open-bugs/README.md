@@ -21,8 +21,6 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
-- [A leader takes one cut link for the whole truth](one-cut-link-is-believed.md)
-- [`node rebuild` cannot use a survivor that was being moved away](rebuild-amid-a-move.md)
 - [Without the archive, a process may start unaware of a removal](removal-unknown-without-the-archive.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
