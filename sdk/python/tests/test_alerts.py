@@ -10,11 +10,11 @@ from conftest import ROOT
 REFUSALS = {'tollgate_responses_total{reason="ledger_full", instance="0"}': "0+5x20"}
 
 
-def nodes(*up):
+def nodes(*up: int) -> dict[str, str]:
     return {f'up{{job="tollgate", instance="{number}"}}': f"{it}x20" for number, it in enumerate(up)}
 
 
-def full(*nodes):
+def full(*nodes: int) -> dict[str, str]:
     return {f'tollgate_full{{instance="{number}"}}': f"{it}x20" for number, it in enumerate(nodes)}
 
 
@@ -32,7 +32,9 @@ def full(*nodes):
         (nodes(1, 1, 1) | REFUSALS | full(0, 0, 1), "TollgateLedgerFull", None),
     ],
 )
-def test_an_alert_is_critical_only_if_payments_fail_for_everybody(series, critical, warning, tmp_path: Path):
+def test_an_alert_is_critical_only_if_payments_fail_for_everybody(
+    series: dict[str, str], critical: str | None, warning: str | None, tmp_path: Path
+) -> None:
     firing = [
         {"labels": f'{{alertname="{name}", severity="{severity}"}}', "value": 1}
         for name, severity in [(critical, "critical"), (warning, "warning")]
