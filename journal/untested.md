@@ -28,4 +28,5 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
+| On a small node, several tokens' parked payments can leave no room for one of 2,048 inputs. | [entry](fixed-bugs/wide-sweeps-fill-memory.md) |
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |

@@ -239,8 +239,10 @@ impl Admission {
                 let room = if is_look_up { room + room / 4 } else { room };
                 let (free, cost) = (room.saturating_sub(all + total), cost(request));
                 let has_share = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
-                // A few wide payments, each from another client, must not take the last of the room.
-                let fits = has_share && (cost <= BATCH_COST || 2 * cost <= free);
+                // A wide payment leaves some room for ordinary ones. Unless it is its client's first, it leaves half,
+                // for the first ones of other clients.
+                let to_leave = if client + total <= BATCH_COST { room / 32 } else { room / 2 };
+                let fits = has_share && (cost <= BATCH_COST || cost + to_leave <= free);
                 total += if fits { cost } else { 0 };
                 !fits
             }));

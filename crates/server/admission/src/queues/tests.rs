@@ -346,23 +346,36 @@ fn an_offer_does_not_leave_the_lock_with_a_thread_that_has_yet_to_run() {
     assert!(locked < OFFERS / 5);
 }
 
+fn sweeper(client: u32, inputs: u16) -> TestClient {
+    let (owner, amount) = (PublicKey([1; 32]), |it| Amount::new(it).unwrap());
+    let input = |index| Input { coin: PaymentId([0; 32]).coin(index), owner, amount: amount(1) };
+    let output = Output { owner, amount: amount(inputs.into()) };
+    let sweep = Draft::repeatable_transfer((0..inputs).map(input).collect(), vec![output]);
+    let sweep = sweep.seal().unwrap().with_signatures(&[[0; 64]]).unwrap();
+    TestClient { bytes: sweep.bytes().clone(), ..TestClient::of(client) }
+}
+
 #[test]
 fn wide_sweeps_are_admitted_by_their_claims_and_leave_room_for_others() {
-    let (owner, amount) = (PublicKey([1; 32]), |it| Amount::new(it).unwrap());
-    let inputs =
-        (0..2048).map(|index| Input { coin: PaymentId([0; 32]).coin(index), owner, amount: amount(1) });
-    let sweep = Draft::repeatable_transfer(inputs.collect(), vec![Output { owner, amount: amount(2048) }]);
-    let sweep = sweep.seal().unwrap().with_signatures(&[[0; 64]]).unwrap();
-    // This is the room of a node that may use 512 MiB. An open claim was measured to hold about 2 KiB.
+    // This is the room of a node that may use 512 MiB.
     let (admission, now) = (Admission::new(64 << 20, Arc::default()), Instant::now());
-    let (mut tills, mut shop) = (Vec::from_iter((2..32).map(TestClient::of)), TestClient::of(1));
-    let mut admitted = 0;
-    for till in &mut tills {
-        till.bytes = sweep.bytes().clone();
+    let (mut shop, mut admitted) = (TestClient::of(1), 0);
+    for mut till in (2..32).map(|client| sweeper(client, 2048)) {
         till.ask(&admission, now, 1000);
         admitted += 1000 - till.refused(RetryReason::Overloaded);
     }
     assert!((3..=16).contains(&admitted), "{admitted} sweeps");
     shop.ask(&admission, now, 1000);
     assert_eq!(shop.refused(RetryReason::Overloaded), 0);
+}
+
+#[test]
+fn wide_payments_that_stay_parked_leave_room_for_another_clients_wider_one() {
+    let (admission, now) = (Admission::new(32 << 20, Arc::default()), Instant::now());
+    for inputs in [1024, 400] {
+        (1..4).for_each(|client| sweeper(client, inputs).ask(&admission, now, 100));
+    }
+    let mut newcomer = sweeper(4, 2048);
+    newcomer.ask(&admission, now, 1);
+    assert_eq!(newcomer.refused(RetryReason::Overloaded), 0);
 }
