@@ -1,7 +1,8 @@
 //! The last resorts in a seeded order, while stores and witnesses are out of reach. Any command may be refused.
 //!
 //! After each step, every cluster is sent its own spend of one fresh coin. Once a plan has passed, only the one cluster that is
-//! founded from it may accept. The operator is wrong about lost stores and witnesses, and makes no other statement.
+//! founded from it may accept. The operator is wrong about lost stores, witnesses and nodes, and makes no other statement.
+//! The old cluster is also sent a rival of each spend that it has accepted.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ enum Step {
     Found,
     /// The store is taken for lost, and an operator who still has it plans from it.
     Replace(usize),
+    /// From the third node and the first two witnesses. That node has missed all that followed an abandonment.
+    Rebuild,
 }
 
 struct Scene {
@@ -31,6 +34,10 @@ struct Scene {
     plans: Vec<Plan>,
     is_planned: bool,
     is_abandoned: bool,
+    /// The coins whose spends the old cluster has accepted.
+    spent: Vec<Input>,
+    /// Whether it has accepted any since the abandonment.
+    has_gone_on: bool,
 }
 
 impl Scene {
@@ -41,11 +48,47 @@ impl Scene {
         }
     }
 
+    fn early_disk(&self) -> PathBuf {
+        self.old.local.node(2).data_dir().with_extension("early")
+    }
+
+    async fn start_nodes(&mut self, nodes: std::ops::Range<usize>) {
+        nodes.clone().for_each(|node| self.old.local.node_mut(node).start().unwrap());
+        for node in nodes {
+            eventually("the node", async || self.old.admin(node).witnesses().await.ok()).await;
+        }
+    }
+
+    async fn rebuild(&mut self) -> bool {
+        self.old.local.kill_all();
+        if self.is_abandoned {
+            fs::remove_dir_all(self.old.local.node(2).data_dir()).unwrap();
+            fs::rename(self.early_disk(), self.old.local.node(2).data_dir()).unwrap();
+        }
+        self.old.local.witness_mut(2).pause();
+        self.let_two_witnesses_hang(false);
+        self.start_nodes(2..3).await;
+        let words = format!("node rebuild node-1 node-2 --endpoints {}", self.old.local.node(2).endpoint());
+        let outcome = tokio::time::timeout(Duration::from_secs(20), run(&self.old, &words)).await;
+        let has_passed = outcome.is_ok_and(|it| it.is_ok());
+        assert!(!(has_passed && self.has_gone_on), "the shards are rebuilt without an acked payment");
+        self.old.local.witness_mut(2).resume();
+        self.start_nodes(0..2).await;
+        self.let_two_witnesses_hang(self.is_abandoned);
+        has_passed
+    }
+
     async fn take(&mut self, step: Step) -> bool {
         match step {
             Step::Abandon { without } => {
                 let manifest = without.map(|it| self.old.local.archive_dirs()[it].join("archive.json"));
                 self.let_two_witnesses_hang(true);
+                if !self.is_abandoned {
+                    self.old.local.node_mut(2).pause();
+                    _ = fs::remove_dir_all(self.early_disk());
+                    copy_folder(&self.old.local.node(2).data_dir(), &self.early_disk());
+                    self.old.local.node_mut(2).resume();
+                }
                 manifest.iter().for_each(|it| fs::rename(it, it.with_extension("away")).unwrap());
                 let has_passed = run(&self.old, ABANDON).await.is_ok();
                 manifest.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
@@ -73,6 +116,7 @@ impl Scene {
                 self.is_planned |= hash.is_some();
                 hash.is_some()
             }
+            Step::Rebuild => self.rebuild().await,
             Step::Found => {
                 let founded = self.plans.pop().and_then(|plan| plan.found(spec(1), &ONE_STORE).ok());
                 let Some(local) = founded else { return false };
@@ -95,8 +139,7 @@ impl Scene {
                 let has_passed = run(&self.old, "move-archive").await.is_ok();
                 self.old.local.witness_mut(2).resume();
                 self.let_two_witnesses_hang(self.is_abandoned);
-                self.old.local.node_mut(0).start().unwrap();
-                eventually("the node", async || self.old.admin(0).witnesses().await.ok()).await;
+                self.start_nodes(0..3).await;
                 has_passed
             }
         }
@@ -105,7 +148,7 @@ impl Scene {
 
 async fn run_seed(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut steps = [
+    let mut steps = vec![
         Step::Abandon { without: None },
         Step::Abandon { without: Some(random.random_range(0..2)) },
         Step::Plan(0),
@@ -114,8 +157,9 @@ async fn run_seed(seed: u64) {
         Step::Found,
     ];
     steps.shuffle(&mut random);
-    let old = TestCluster::start_as(spec(1)).await;
-    let (coins, stores) = (old.coins(8).await, old.local.archive_dirs());
+    steps.insert(random.random_range(0..=steps.len()), Step::Rebuild);
+    let old = TestCluster::start_as(spec(3)).await;
+    let (coins, stores) = (old.coins(9).await, old.local.archive_dirs());
     wait_until_archived(&stores).await;
     let mut scene = Scene {
         old,
@@ -124,15 +168,23 @@ async fn run_seed(seed: u64) {
         plans: Vec::new(),
         is_planned: false,
         is_abandoned: false,
+        spent: Vec::new(),
+        has_gone_on: false,
     };
     for (step, coin) in steps.into_iter().chain([Step::Found; 2]).zip(coins) {
         let has_passed = scene.take(step).await;
-        let spend = async |cluster: &TestCluster| {
+        let spend = async |cluster: &TestCluster, coin: Input| {
             let mut draft = cluster.draft(&[coin]);
             draft.nonce = rand::random();
             cluster.via(0).with_deadline(Duration::from_secs(3)).submit(&cluster.sign(&draft)).await.is_ok()
         };
-        let accepted = join_all([&scene.old].into_iter().chain(&scene.restored).map(spend)).await;
+        let (accepted, rivals) = tokio::join!(
+            join_all([&scene.old].into_iter().chain(&scene.restored).map(|it| spend(it, coin))),
+            join_all(scene.spent.iter().map(|&it| spend(&scene.old, it)))
+        );
+        assert!(!rivals.contains(&true), "the old cluster has spent a coin twice");
+        scene.spent.extend(accepted[0].then_some(coin));
+        scene.has_gone_on |= accepted[0] && scene.is_abandoned;
         println!("seed {seed}: {step:?} passes: {has_passed}, accepted: {accepted:?}");
         assert!(scene.restored.len() <= 1, "two restored clusters can each spend a coin");
         assert!(
