@@ -18,3 +18,13 @@ receipt knows better. A further witness outside the cluster would move the probl
 ## Review
 
 An independent reviewer found that the proof needs every node to go back, and every machine to reboot, and it now says so. A node that stays current could in principle notice that one shard and the archive have gone back, but none checks that.
+
+## Left to try
+
+A node that has run on [exposes a witness that is reverted with its memory](../fixed-bugs/reverted-witness-goes-unnoticed.md). We worked out how to extend that to old disks, and did not build it.
+Each reply would name the disk's last write, and a start that began before a node's last reply would know that its disk is old. The difficulty is what that witness should then do.
+
+- If it counts as emptied, two cases that are served today need an operator: one old disk while all three witnesses restart, and two witnesses that are reverted beside sound replicas.
+- It could count for less only beside a second old disk, and then call for a muster. That changes what a quorum is, so the model must come first.
+
+Either would cover only a trio whose disks went back by under a second, or together with the archive, while some node kept running.

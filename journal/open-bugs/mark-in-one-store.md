@@ -3,7 +3,16 @@
 - **Outcome:** Partly fixed. What remains is shown impossible.
 - **Test:** `an_old_disk_beside_a_reverted_witness_is_noticed_though_the_other_holders_are_silent`, in the simulator, which is expected to fail. The sections below describe clusters without witnesses, where a store had the place of the witness.
 - **Cost:** After a majority of its machines have rebooted, a shard [waits for every store](../fixed-bugs/reboot-with-a-store-down.md), where any one used to do. No format has changed.
-- **Still open:** One holder of a payment forgets it, one holder of its mark is reverted with its memory, and the other holders of both are silent. Its coins can then be spent again.
+- **Still open:** One holder of a payment forgets it, one holder of its mark is reverted with its memory, and the other holders of both are silent. No running node that has heard from that witness since its snapshot reaches it in time. The payment's coins can then be spent again.
+
+## What remains with witnesses
+
+[Any node that has heard from the witness since its snapshot now exposes it](../fixed-bugs/reverted-witness-goes-unnoticed.md). Suppose that each such node is silent, cut off from the witness, or has restarted. Compare two runs.
+
+1. At the moment of the snapshot the first zone dies, with one replica and one witness. The second witness pauses for a while, and the second replica reboots.
+2. A payment is acked by those two replicas and those two witnesses. The first zone then dies, the second witness is reverted, and the second replica starts on a disk from that moment.
+
+Every process that the survivors can reach holds the same bytes in both. The first is the loss of one zone, which must be served, so the second is served too. Only quorums that share two witnesses would close it, and those need a fourth zone.
 
 ## How it showed
 

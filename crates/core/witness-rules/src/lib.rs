@@ -13,6 +13,7 @@ mod mark;
 mod message;
 mod notes;
 mod quorum;
+mod receipts;
 mod roster;
 mod witness;
 
@@ -22,6 +23,7 @@ pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
 pub use notes::{Note, Notes, PlannedStores, StoreId, Stores};
 pub use quorum::Quorum;
+pub use receipts::Receipt;
 pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIns, WitnessStart};
 pub use tollgate_topology::{WitnessId, WitnessSet};
 pub use witness::{Record, Witness};

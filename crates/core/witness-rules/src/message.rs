@@ -7,7 +7,7 @@ use tollgate_topology::{GroupId, Incarnation, NodeId, Timestamp};
 use crate::{Mark, WitnessStart};
 
 /// One lane of one start of a node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Asker {
     pub node: NodeId,
     pub lane: u8,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::GroupId;
 
+use crate::receipts::{Answered, Receipt};
 use crate::{Mark, MarkReply, MarkRequest, Standing, WitnessStart};
 
 /// What a witness stores. Records may be replayed in any order, and more than once.
@@ -32,6 +33,7 @@ impl Record {
 pub struct Witness {
     start: WitnessStart,
     standing: Standing,
+    answered: Answered,
     marks: BTreeMap<GroupId, Mark>,
     restores: BTreeSet<BTreeSet<String>>,
     revoked: BTreeSet<String>,
@@ -41,8 +43,10 @@ pub struct Witness {
 impl Witness {
     /// The `stored` records must be synced, since the last process may have died between its write and its sync.
     pub fn start(start: WitnessStart, stored: impl IntoIterator<Item = Record>) -> Self {
+        let answered = Answered::by(start.incarnation);
         let (marks, restores, revoked, unsynced) = Default::default();
-        let mut witness = Self { start, standing: Standing::Unchecked, marks, restores, revoked, unsynced };
+        let mut witness =
+            Self { start, standing: Standing::Unchecked, answered, marks, restores, revoked, unsynced };
         stored.into_iter().for_each(|record| witness.take(record));
         witness.unsynced.clear();
         witness
@@ -62,6 +66,7 @@ impl Witness {
     }
 
     pub fn answer(&mut self, MarkRequest { asker, number, mut slots }: MarkRequest) -> MarkReply {
+        self.answered.note(asker, number);
         for slot in &mut slots {
             if let Some(mark) = slot.mark.take().filter(|_| self.standing != Standing::Retired) {
                 self.take(Record::Mark(slot.group, mark));
@@ -76,6 +81,11 @@ impl Witness {
             wall_clock: Default::default(),
             slots,
         }
+    }
+
+    /// Whether this very start has given that reply, and no longer knows so. It must then answer nothing more.
+    pub fn has_forgotten(&self, receipt: Receipt) -> bool {
+        self.answered.lacks(receipt)
     }
 
     /// Stops taking marks and confirming reads, for good.

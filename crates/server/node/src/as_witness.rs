@@ -30,7 +30,8 @@ async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) 
     let stores = config.store_openers()?;
     identity.revoke(revoked_in_archive(&stores, Some(cluster)).await);
     let (data_dir, founding_data) = (config.data_dir.clone(), config.founding_data.clone());
-    let settings = WitnessConfig { cluster, data_dir, founding_data, stores };
+    let incarnation = tollgate_topology::Incarnation(rand::random());
+    let settings = WitnessConfig { cluster, incarnation, data_dir, founding_data, stores };
     let witness = WitnessServer::start(settings, identity.clone(), peer_listener)?;
     let probes = server_without_ledger(config, &identity, witness.routes());
     tokio::spawn(probes.serve(api_listener, std::future::pending()));

@@ -68,6 +68,7 @@ async fn witness(folder: &Path, nodes: u32) -> Result<()> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let address = WitnessAddress { id: ID, name: "w".into(), address: listener.local_addr()?.to_string() };
     let config = WitnessConfig {
+        incarnation: Incarnation(rand::random()),
         cluster: CLUSTER,
         data_dir: folder.into(),
         founding_data: folder.into(),

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_mesh::{Channel, ChannelReader, Messages};
 use tollgate_pki::{Identity, Role};
-use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
+use tollgate_witness_rules::{MarkReply, MarkRequest, Receipt, WitnessId};
 
 use crate::wire::{ClusterId, Reply, Request, WitnessStatus};
 
@@ -29,6 +29,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_PATIENCE: Duration = Duration::from_secs(16);
 /// How many requests wait for a dial. The oldest are dropped.
 const MAX_WAITING: usize = 32;
+const RECEIPTS_FORMAT: u16 = 26;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WitnessAddress {
@@ -74,6 +75,8 @@ struct Line {
     witness: WitnessAddress,
     state: Mutex<LineState>,
     is_wanted: Notify,
+    /// Of the last reply. A witness that is reverted to before it loses its channel, and the next one begins with this.
+    receipt: Mutex<Option<Receipt>>,
     /// Changes with each status and each failure.
     news: watch::Sender<Result<WitnessStatus, (io::ErrorKind, String)>>,
     /// The names that the witness has last said that it refuses.
@@ -177,6 +180,7 @@ impl WitnessClient {
             witness,
             state: Mutex::new(LineState::Down { waiting: VecDeque::new() }),
             is_wanted: Notify::new(),
+            receipt: Mutex::default(),
             news: watch::Sender::new(Err((io::ErrorKind::Other, String::new()))),
             refused: Mutex::default(),
         });
@@ -252,6 +256,11 @@ impl Line {
     }
 
     async fn run(&self, caller: &Caller, reader: ChannelReader, patience: Duration) -> io::Error {
+        // The handshake has shown that the witness's build has the oldest format that this process offers.
+        let may_remind = tollgate_process::offered_formats().oldest >= RECEIPTS_FORMAT;
+        if let Some(receipt) = self.receipt.lock().filter(|_| may_remind) {
+            reader.channel.ask(&Messages::of(&Request::Remind(receipt)));
+        }
         if !caller.revoked.read().is_empty() {
             reader.channel.ask(&caller.revocations());
         }
@@ -263,11 +272,12 @@ impl Line {
             match reply {
                 Reply::Marks(mut reply) => {
                     reply.from.id = self.witness.id;
+                    *self.receipt.lock() = Some(Receipt::from(&reply));
                     (caller.deliver)(reply);
                 }
                 Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
                 Reply::Revoked(names) => *self.refused.lock() = names,
-                Reply::RivalRestore(_) => {}
+                Reply::RivalRestore(_) | Reply::Reminded => {}
             }
             Ok(())
         };

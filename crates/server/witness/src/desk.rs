@@ -155,6 +155,12 @@ impl Desk {
                 wall_clock: tollgate_process::wall_clock(),
                 ..self.witness.answer(request)
             }),
+            Request::Remind(receipt) if self.witness.has_forgotten(receipt) => {
+                return Err(io::Error::other(
+                    "it was reverted with its memory, since a node has a reply that it has forgotten. Start it again",
+                ));
+            }
+            Request::Remind(_) => Reply::Reminded,
             Request::Status => Reply::Status(self.status()),
             Request::AdmitRestore(stores) => Reply::RivalRestore(self.witness.admit_restore(stores)),
             Request::AllMarks { retires } => {

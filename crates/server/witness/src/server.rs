@@ -22,6 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct WitnessConfig {
     pub cluster: ClusterId,
+    /// It must be drawn at random for each start.
+    pub incarnation: Incarnation,
     pub data_dir: PathBuf,
     /// Where its first disk was created. If that is not `data_dir`, the first start moves it there.
     pub founding_data: PathBuf,
@@ -39,12 +41,12 @@ pub struct WitnessServer {
 impl WitnessServer {
     /// Marks get a thread of their own. The copies in the archive are kept on the current runtime.
     pub fn start(config: WitnessConfig, identity: Identity, listener: TcpListener) -> Result<Self> {
-        let (WitnessConfig { cluster, data_dir, founding_data, stores }, certificate) =
+        let (WitnessConfig { cluster, incarnation, data_dir, founding_data, stores }, certificate) =
             (config, identity.certificate());
         certificate.check_role(Role::Witness)?;
         let (disk, records) = Disk::open(&data_dir, &founding_data, cluster, &certificate.name)
             .with_context(|| format!("cannot use {}", data_dir.display()))?;
-        let start = WitnessStart { id: UNKNOWN_ID, disk: disk.id, incarnation: Incarnation(rand::random()) };
+        let start = WitnessStart { id: UNKNOWN_ID, disk: disk.id, incarnation };
         tracing::info!(name = certificate.name, disk = disk.id.0, incarnation = %start.incarnation, "starting as a witness of {cluster}");
         let figures = Arc::new(CopyFigures::new(&stores));
         let witness = Witness::start(start, records);
@@ -103,7 +105,7 @@ async fn serve(
         read(it, identity.clone(), queue.clone())
     })?;
     // As a task, it waits its turn behind the readers.
-    tokio::spawn(desk.serve()).await?.context("cannot sync its marks")
+    tokio::spawn(desk.serve()).await?.context("cannot keep its marks")
 }
 
 async fn read(reader: ChannelReader, identity: Identity, queue: DeskQueue) -> io::Error {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Formats, GroupId, Incarnation};
-use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Standing};
+use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Receipt, Standing};
 
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,8 @@ pub(crate) enum Request {
     RequireFormat(u16),
     /// The certificates with these names are revoked. Since format 26.
     Revoke(BTreeSet<String>),
+    /// The last reply that the caller has had on an earlier channel. Since format 26.
+    Remind(Receipt),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,6 +43,7 @@ pub(crate) enum Reply {
     RivalRestore(Option<BTreeSet<String>>),
     /// Every name that the witness refuses.
     Revoked(BTreeSet<String>),
+    Reminded,
 }
 
 /// What a witness says of itself. Counts run from the start of its process.

@@ -30,6 +30,8 @@ struct Site {
     authority: Authority,
     address: SocketAddr,
     stores: Vec<PathBuf>,
+    /// If this is set, each start is the first one again, as if it were resumed from a snapshot.
+    incarnation: Option<Incarnation>,
 }
 
 struct Node {
@@ -48,8 +50,13 @@ impl Site {
         }
         // On a host of its own, nobody takes its port while it is down.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let site =
-            Self { folder, authority: Authority::generate().unwrap(), address: (host, 7290).into(), stores };
+        let site = Self {
+            folder,
+            authority: Authority::generate().unwrap(),
+            address: (host, 7290).into(),
+            stores,
+            incarnation: None,
+        };
         create_disk(
             &site.folder.path().join("founding"),
             CLUSTER,
@@ -86,8 +93,14 @@ impl Site {
             open: Arc::new(move || Store::directory(&path)),
         });
         let founding_data = self.folder.path().join("founding");
-        let config =
-            WitnessConfig { cluster, data_dir: self.data_dir(), founding_data, stores: stores.collect() };
+        let incarnation = self.incarnation.unwrap_or(Incarnation(rand::random()));
+        let config = WitnessConfig {
+            cluster,
+            incarnation,
+            data_dir: self.data_dir(),
+            founding_data,
+            stores: stores.collect(),
+        };
         // The port of a witness that has stopped is closed by another thread, or by a child that another test is starting.
         let mut listener = None;
         until(async || TcpListener::bind(at).await.map(|it| listener = Some(it)).is_ok()).await;

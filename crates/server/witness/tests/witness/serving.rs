@@ -100,3 +100,23 @@ async fn only_an_operator_retires_a_witness_and_that_lasts() {
     let reply = node.ask(Some(mark(2))).await;
     assert_eq!((reply.standing, count_in(&reply)), (Standing::Retired, Some(1)));
 }
+
+#[tokio::test]
+async fn a_node_that_has_run_on_stops_a_witness_that_was_reverted_with_its_memory() {
+    let mut site = Site::new(0).await;
+    site.incarnation = Some(Incarnation(5));
+    let (witness, mut node) = (site.start().await, site.node());
+    let snapshot = std::fs::read(site.marks_file()).unwrap();
+    node.ask(Some(mark(1))).await;
+    witness.stop().await;
+    std::fs::write(site.marks_file(), snapshot).unwrap();
+
+    let reverted = site.start().await;
+    tokio::select! {
+        reply = node.ask(None) => panic!("the same start has lost its mark, and answers {reply:?}"),
+        failure = reverted.failure() => assert!(format!("{failure:#}").contains("reverted"), "{failure:#}"),
+    }
+    site.incarnation = None;
+    let _restarted = site.start().await;
+    assert_ne!(node.ask(None).await.from.incarnation, Incarnation(5));
+}

@@ -18,7 +18,7 @@ use tollgate_sim::DiskImage;
 use tollgate_topology::GroupId;
 use tollgate_witness_rules::Record;
 
-use crate::cluster::{Cluster, Name, node};
+use crate::cluster::{Cluster, Name, node, witness};
 use crate::process::Input;
 
 /// What a leader is offered first. Either may depose it, and so hide what the other would have shown.
@@ -49,6 +49,19 @@ impl Cluster {
 
     fn disk_of_witness(&self, name: Name) -> Vec<Record> {
         self.witnesses[&name].records().collect()
+    }
+
+    /// Each of these processes shows the witness its last reply, as on a new channel. A witness that has forgotten one restarts.
+    fn remind(&mut self, processes: &str, name: Name) {
+        for process in processes.chars() {
+            let last = self.memory(process).inputs.iter().rev().find_map(|input| match input {
+                Input::Reply(reply) if reply.from.id == witness(name) => Some(reply.into()),
+                _ => None,
+            });
+            if last.is_some_and(|receipt| self.witnesses[&name].has_forgotten(receipt)) {
+                self.restart_witness(name);
+            }
+        }
     }
 
     /// Offers writes and reads in turn to whoever leads.

@@ -226,3 +226,23 @@ fn the_voters_that_remember_go_on_without_the_reverted_leader() {
         cluster.recover();
     }
 }
+
+/// `c` has missed the word and its mark, but has heard from the witness since.
+#[test]
+fn a_bystander_exposes_a_reverted_witness_beside_an_old_disk() {
+    withstands("bc13", || {
+        let mut cluster = Cluster::form();
+        let (old, witness) = (cluster.images("b"), cluster.witnesses[&'1'].clone());
+        cluster.store("x", ['a', 'b'], "12");
+        cluster.only("c1", "");
+        cluster.run(0.3);
+        cluster.remind("abc", '1');
+        assert_eq!(cluster.witnesses[&'1'].identity(), witness.identity(), "it has forgotten nothing yet");
+        cluster.restore(old);
+        cluster.witnesses.insert('1', witness);
+        cluster.only("b13", "13");
+        cluster.run(3.0);
+        cluster.remind("bc", '1');
+        cluster
+    });
+}
