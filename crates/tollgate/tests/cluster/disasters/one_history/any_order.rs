@@ -146,7 +146,7 @@ impl Scene {
     }
 }
 
-async fn run_seed(seed: u64) {
+fn steps_of(seed: u64) -> Vec<Step> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut steps = vec![
         Step::Abandon { without: None },
@@ -158,6 +158,10 @@ async fn run_seed(seed: u64) {
     ];
     steps.shuffle(&mut random);
     steps.insert(random.random_range(0..=steps.len()), Step::Rebuild);
+    steps
+}
+
+async fn run_seed(seed: u64) {
     let old = TestCluster::start_as(spec(3)).await;
     let (coins, stores) = (old.coins(9).await, old.local.archive_dirs());
     wait_until_archived(&stores).await;
@@ -171,7 +175,7 @@ async fn run_seed(seed: u64) {
         spent: Vec::new(),
         has_gone_on: false,
     };
-    for (step, coin) in steps.into_iter().chain([Step::Found; 2]).zip(coins) {
+    for (step, coin) in steps_of(seed).into_iter().chain([Step::Found; 2]).zip(coins) {
         let has_passed = scene.take(step).await;
         let spend = async |cluster: &TestCluster, coin: Input| {
             let mut draft = cluster.draft(&[coin]);
@@ -207,4 +211,11 @@ async fn one_history_serves_with_seed_2() {
 #[tokio::test]
 async fn one_history_serves_with_seed_3() {
     run_seed(3).await;
+}
+
+#[tokio::test]
+async fn one_history_serves_with_the_first_seed_that_rebuilds_just_after_an_abandonment() {
+    let fits =
+        |&seed: &u64| matches!(steps_of(seed)[..], [Step::Abandon { without: None }, Step::Rebuild, ..]);
+    run_seed((0..).find(fits).unwrap()).await;
 }
