@@ -294,6 +294,7 @@
 - [A machine that was reverted with its memory hid the loss of its marks](reverted-machine-refills-its-marks.md)
 - [A machine that was reverted with its memory voted as if it had forgotten nothing](reverted-memory.md)
 - [One validator that went back with its memory could spend a coin twice](reverted-validator.md)
+- [Running nodes did not notice that a witness was reverted](reverted-witness-goes-unnoticed.md)
 - [The route of a revived shard kept the true one from serving again](revived-route-outlasts-its-shard.md)
 - [Former members that had revived a shard went on after the network had healed](revived-shard-never-stops.md)
 - [A revived shard that had made more moves than the true one went on serving](revived-shard-wins.md)
