@@ -6,6 +6,7 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 
 | fault | more |
 | --- | --- |
+| On an index that began `--from-export`, Go's and TypeScript's wait for an invoice that was paid before the export ends only at its deadline, like one that is unpaid. | [manual](../docs/balances.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security

@@ -3,7 +3,7 @@
 - **Found by:** an independent tester of the wallet's fixes (a model).
 - **Outcome:** [Fixed for outages.](../fixed-bugs/wallet-stopped-by-an-outage.md) No fix in the wallet is possible for the rest. Release 1.0.0 went on, and could pay or deliver twice.
 - **Test:** `a_wallet_that_has_never_searched_pays_a_request`, which is expected to fail.
-- **Still open:** `wallet pay REQUEST`, `receive --invoice` and `refund` say "not known" until a search has found one of the wallet's coins, so they never work with only a token that lacks `feed`.
+- **Still open:** `wallet pay REQUEST`, `receive --invoice` and `refund` say "not known" until a search has found one of the wallet's coins, so they never work with only a token that lacks `feed`. Nor does `receive` for a payment's second coin, once its first is spent.
 
 ## Why it stays
 

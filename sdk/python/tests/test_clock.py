@@ -46,6 +46,16 @@ def restored() -> Iterator[Client]:
         server.shutdown()
 
 
+def test_a_dead_shard_does_not_hold_up_an_expiry(restored: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    answer = RestoredNode.do_GET
+    monkeypatch.setattr(
+        RestoredNode, "do_GET", lambda it: answer(it) if "ledger" in it.path else it.send_error(503)
+    )
+    began = time.monotonic()
+    restored.expiry()
+    assert time.monotonic() - began < 25
+
+
 def test_a_restored_ledger_decides_between_two_clocks(restored: Client) -> None:
     assert restored.expiry(0) == pytest.approx(time.time(), abs=60)
 

@@ -38,7 +38,7 @@ async fn a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue()
 async fn postgres_gets_the_tables_that_the_release_lacked() {
     let disk = Disk::empty(true).await.unwrap();
     let (_, owner) = with_a_hook(&disk.location()).await;
-    disk.run("DROP TABLE queues, refills, revisions, changes").unwrap();
+    disk.run("DROP TABLE queues, refills, revisions, changes, earlier_starts").unwrap();
     let database = Database::new(&disk.location(), ALONE).unwrap();
     database.upgrade().await.unwrap();
     database.check_hooks(None, u64::MAX).await.unwrap();
@@ -105,4 +105,13 @@ async fn nothing_is_read_from_a_standby_that_a_url_names_beside_its_primary() {
     let (_, owner) = with_a_hook(&primary.url()).await;
     let url = format!("{}&{}", standby.url(), primary.url().split_once('?').unwrap().1);
     assert_eq!(Database::new(&url, ALONE).unwrap().hooks(owner).await.unwrap().1.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_waits_for_no_hook_that_the_index_has_locked() {
+    let disk = Disk::Postgres(Postgres::new(&["max_prepared_transactions=1"]).await.unwrap());
+    with_a_hook(&disk.location()).await;
+    disk.run("CREATE TABLE dump AS SELECT * FROM hooks; UPDATE hooks SET since = 5").unwrap();
+    disk.run("BEGIN; UPDATE hooks SET due = free; PREPARE TRANSACTION 'reader';").unwrap();
+    disk.run("SET lock_timeout = '5s'; INSERT INTO hooks SELECT * FROM dump").unwrap();
 }

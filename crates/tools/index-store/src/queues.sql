@@ -22,6 +22,8 @@ CREATE TABLE changes (id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, t
 CREATE INDEX changes_by_owner ON changes (owner);
 
 -- A backup may have a hook that is here already, and a duplicate key would make PostgreSQL drop all its other rows. So the
--- hook that is here stays, and is refilled if the backup's is older. A row that was never due is from a request to version
+-- hook that is here stays, and is refilled if the backup's is older. The trigger only notes that, since locking
+-- the hook could deadlock with a reader. A row that was never due is from a request to version
 -- 1.0.0, and not from a backup.
+CREATE TABLE earlier_starts (id {bytes} NOT NULL, since bigint NOT NULL);
 {merge hooks}

@@ -20,6 +20,7 @@ impl Database {
     /// put back, and wakes those that would sleep over their deliveries. No lease or pause ends after `latest_us`, unless
     /// the clock has gone back.
     pub async fn check_hooks(&self, after: Option<HookId>, latest_us: u64) -> Result<Option<HookId>> {
+        self.take_earlier_starts().await?;
         let sql = "SELECT id, (SELECT count(*) FROM queues WHERE queues.id = hooks.id),
             (SELECT count(*) WHERE free > $3 OR due IS NULL AND EXISTS (SELECT 1 FROM deliveries WHERE deliveries.hook = id))
             FROM hooks WHERE id > $1 ORDER BY id LIMIT $2";
@@ -45,6 +46,22 @@ impl Database {
             transaction.commit().await?;
         }
         hooks.get(HOOKS_AT_ONCE as usize - 1).map(|it| it[0].decode()).transpose()
+    }
+
+    /// A hook that a backup shows to be older loses its queue, and so counts as put back.
+    async fn take_earlier_starts(&self) -> Result<()> {
+        let mut look = self.pool.begin(Access::Glance).await?;
+        let is_idle = look.run("SELECT id FROM earlier_starts LIMIT 1", row![]).await?.is_empty();
+        look.commit().await?;
+        if is_idle {
+            return Ok(());
+        }
+        let mut transaction = self.pool.begin(Access::Exclusive).await?;
+        let starts = transaction.run("DELETE FROM earlier_starts RETURNING id, since", row![]).await?;
+        let sql = "UPDATE hooks SET since = $2 WHERE id = $1 AND since > $2 RETURNING id";
+        let moved = transaction.run_each(sql, &starts).await?;
+        transaction.run_each("DELETE FROM queues WHERE id = $1", &moved).await?;
+        transaction.commit().await
     }
 
     /// No reader writes meanwhile, so each payment is either stored by now or will find the queue.

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Endpoint, Error};
@@ -42,6 +43,8 @@ const CLOSE_WITHIN: Duration = Duration::from_secs(60);
 struct Index {
     ledger: LedgerId,
     databases: Vec<Database>,
+    /// For each database, whether it had its tables when this process first reached it.
+    first_looks: Vec<OnceCell<bool>>,
     readers: u32,
     endpoints: Vec<Endpoint>,
     client: Client,
@@ -71,6 +74,7 @@ pub async fn run(
     let index = Arc::new(Index {
         ledger: ledger_of(&client).await?,
         databases,
+        first_looks: vec![OnceCell::new(); locations.len()],
         readers,
         copies: Copies::new(client.clone(), endpoints[0].token()),
         endpoints,

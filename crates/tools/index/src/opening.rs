@@ -41,7 +41,7 @@ pub(crate) async fn prepare(
     export: Option<impl AsyncFnOnce() -> Result<Export>>,
 ) -> Result<()> {
     let (mut empty, mut faults) = (Vec::new(), Vec::new());
-    let looks = join_all((0..index.databases.len()).map(|it| has_tables(index, it))).await;
+    let looks = join_all((0..index.databases.len()).map(|it| first_look(index, it))).await;
     for (number, found) in looks.into_iter().enumerate() {
         match found {
             Ok(false) => empty.push(number),
@@ -66,6 +66,11 @@ pub(crate) async fn prepare(
             errors.pop().filter(|_| !is_any_usable).map_or(Ok(()), Err)
         }
     }
+}
+
+/// Whether it had its tables. A database that was down at the start gets this look when it returns.
+pub(crate) async fn first_look(index: &Index, number: usize) -> Result<bool> {
+    index.first_looks[number].get_or_try_init(|| has_tables(index, number)).await.copied()
 }
 
 /// If so, it is divided among this index's readers.

@@ -5,6 +5,7 @@
 //!
 //! A database that fails, or is far behind, gets sessions of its own until it has caught up, so that it holds back no other.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -198,20 +199,34 @@ async fn together<T: Send + 'static>(
 }
 
 async fn join(index: Arc<Index>, number: usize, reader: u32) -> Result<Member> {
+    opening::first_look(&index, number).await?;
     let (epoch, database) =
         (within_time(number, opening::open(&index, number)).await?.epoch, &index.databases[number]);
     database.upgrade().await.context(Unusable(number))?;
     Ok(Member { number, epoch, cursor: within_time(number, database.cursor(reader)).await? })
 }
 
-/// A stored cursor if one will do, since a new one needs the archive.
+/// It is made of the stored cursors if they will do, since a new one needs the archive.
 fn starting_cursor(members: &[Member]) -> Option<FeedCursor> {
     let suits = |cursor: &&FeedCursor| {
         members.iter().all(|it| cursor.epoch() <= Some(it.epoch) && is_not_beyond(cursor, &it.cursor))
     };
     let since = members.iter().map(|it| complete_time(&it.cursor)).min()?;
-    let stored = members.iter().map(|it| &it.cursor).find(suits).cloned();
+    let cursors = || members.iter().map(|it| &it.cursor);
+    let stored = cursors().chain(&earliest_of(cursors())).find(suits).cloned();
     Some(stored.unwrap_or_else(|| FeedCursor::new(members[0].cursor.range(), since)))
+}
+
+/// A cursor with the earliest of their places in each shard.
+fn earliest_of<'a>(cursors: impl Iterator<Item = &'a FeedCursor> + Clone) -> Option<FeedCursor> {
+    let first = cursors.clone().min_by_key(|it| it.since())?;
+    let mut places = Vec::from_iter(
+        cursors.filter(|it| it.epoch() == first.epoch()).flat_map(FeedCursor::places).copied(),
+    );
+    // A place from before a split has the wider range.
+    places.sort_by_key(|it| (it.range.first, Reverse(it.range.last), it.position, it.watermark));
+    places.dedup_by(|later, kept| later.range.first <= kept.range.last);
+    Some(first.part(places))
 }
 
 /// Whether `other` has passed every payment that `cursor` has.
@@ -308,7 +323,36 @@ async fn rewind<'a>(
 
 #[cfg(test)]
 mod tests {
+    use tollgate_feed::{FeedBatch, FeedPlace, IdRange};
+    use tollgate_payment::LedgerId;
+
     use super::*;
+
+    #[test]
+    fn databases_that_are_each_ahead_in_one_shard_need_no_new_cursor() {
+        let cursor = |shards: &[(u32, u32, u64)]| {
+            let place = |&(first, last, at)| FeedPlace {
+                position: at,
+                epoch: 0,
+                range: IdRange { first, last },
+                serial: at,
+                watermark: at,
+                is_ended: false,
+            };
+            let mut cursor = FeedCursor::default();
+            cursor
+                .apply(&FeedBatch::Epoch {
+                    ledger: LedgerId([1; 16]),
+                    places: shards.iter().map(place).collect(),
+                })
+                .unwrap();
+            cursor
+        };
+        let stored =
+            [cursor(&[(0, 9, 1), (10, 19, 5), (20, u32::MAX, 5)]), cursor(&[(0, 9, 2), (10, u32::MAX, 4)])];
+        let start = starting_cursor(&stored.map(|cursor| Member { number: 0, epoch: 0, cursor }));
+        assert_eq!(start, Some(cursor(&[(0, 9, 1), (10, u32::MAX, 4)])));
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_database_that_blocks_its_task_holds_up_no_other() {

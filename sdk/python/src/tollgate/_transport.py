@@ -4,6 +4,7 @@ Every request is safe to repeat, since the same bytes are the same payment. So w
 made again, where and when the balancer says, until the deadline.
 """
 
+import math
 import os
 import random
 import ssl
@@ -123,9 +124,11 @@ class Transport:
     def close(self) -> None:
         self._connections.http.close()
 
-    def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
+    def persist(
+        self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable], at_most_s: float = math.inf
+    ) -> T:
         """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
-        deadline = time.monotonic() + self._deadline_s
+        deadline = time.monotonic() + min(self._deadline_s, at_most_s)
         failures, why = 0, "the client has too many requests open"
         answered: TryError | None = None
         while place := self._balancer.take(failures > 0, deadline):

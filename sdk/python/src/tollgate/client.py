@@ -1,5 +1,6 @@
 """Calls to a cluster, over its HTTP API."""
 
+import math
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -144,7 +145,9 @@ class Client:
 
     def status(self, payment_id: str) -> Status:
         check_hex(payment_id, "a payment ID")
+        return self._status(payment_id, math.inf)
 
+    def _status(self, payment_id: str, at_most_s: float) -> Status:
         def read(reply: Json) -> Status:
             match reply if reply.get("id") == payment_id else None:
                 case {"status": "accepted" | "not_found" | "expired" as status}:
@@ -153,7 +156,7 @@ class Client:
                     return Status.MAYBE_LOST_FOR_GOOD if for_good else Status.MAYBE_LOST
             raise unexpected(reply)
 
-        return self._look_up(f"/v1/payments/{payment_id}", read)
+        return self._look_up(f"/v1/payments/{payment_id}", read, at_most_s)
 
     def is_accepted(self, payment_id: str) -> bool:
         """False means not so far. `status` also tells whether the payment may still be accepted."""
@@ -328,11 +331,11 @@ class Client:
     def _has_passed(self, expiry: int) -> bool:
         """Asks about a made-up ID with this expiry. Without an answer, the first payment will show it."""
         with suppress(TollgateError):
-            return self.status(f"{expiry:064x}") in (Status.EXPIRED, Status.MAYBE_LOST_FOR_GOOD)
+            return self._status(f"{expiry:064x}", at_most_s=4) in (Status.EXPIRED, Status.MAYBE_LOST_FOR_GOOD)
         return False
 
-    def _look_up(self, path: str, read: Callable[[Json], T]) -> T:
-        return self._transport.persist(lambda send: read(send(path, None)), Unavailable)
+    def _look_up(self, path: str, read: Callable[[Json], T], at_most_s: float = math.inf) -> T:
+        return self._transport.persist(lambda send: read(send(path, None)), Unavailable, at_most_s)
 
 
 def _submission(payment: SignedPayment) -> Json:

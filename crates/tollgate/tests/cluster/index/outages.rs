@@ -49,7 +49,7 @@ async fn the_tables_of_the_release_are_upgraded_however_long_that_takes() {
     let start =
         async || balance(&index_on(&cluster, 0, &[disk.location()], &[]), cluster.alice.public()).await;
     start().await;
-    let slow = "DROP TABLE queues, refills, revisions, changes;
+    let slow = "DROP TABLE queues, refills, revisions, changes, earlier_starts;
         CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(11); END';
         CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER') EXECUTE FUNCTION dawdle()";
     disk.run(slow).unwrap();
@@ -113,4 +113,22 @@ async fn a_database_that_falls_silent_is_set_apart_before_its_time_is_up() {
         index.log()[logged..].find("database 2: it keeps the others waiting")
     };
     eventually("the silent database to be set apart", is_set_apart).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_was_down_when_the_readers_changed_is_divided_when_it_returns() {
+    let (cluster, mut server) = (small_cluster().await, Postgres::new(&["fsync=off"]).await.unwrap());
+    let (databases, mut owners) = (
+        [sqlite(&cluster, "sound"), vec![server.url()]].concat(),
+        [cluster.alice.public(), keys_apart(&cluster).public()],
+    );
+    owners.sort();
+    assert_eq!(balance(&index_on(&cluster, 0, &databases, &[]), owners[1]).await, 0);
+    server.kill();
+    let index = index_on(&cluster, 0, &databases, &["--readers", "2"]);
+    assert_eq!(balance(&index, owners[0]).await, 0);
+    server.start().await.unwrap();
+    let shop = std::iter::repeat_with(new_key).find(|it| it.public().0[0] >= 128).unwrap();
+    mint(&cluster, &shop, &[7], b"").await;
+    assert_eq!(balance(&index, shop.public()).await, 7);
 }

@@ -54,6 +54,14 @@ impl Wallet {
     /// A restore may have lost a refund that this folder never saw, and its payee can send that again. So this fails while
     /// any lost payment can return. It says whether there was a restore to check, in which case the last search is too old.
     async fn rule_out_lost_refunds(&mut self) -> Result<bool, WalletError> {
+        if self.holdings.trail.ended_shards.is_empty() {
+            return Ok(false);
+        }
+        let last_expiry = self.client.lasting_access(None, self.owner()).await?.last_lost_expiry;
+        if last_expiry > 0 && self.client.present().await?.earliest() / 1_000_000 <= last_expiry.into() {
+            return Err(WalletError::JustRestored);
+        }
+        // A node of release 1.0.0 names no such expiry. This misses a shard that split off after the cut.
         for &shard in &self.holdings.trail.ended_shards {
             // The ledger says `maybe_lost` of every ID in the old shard's range, up to the latest expiry that it may have lost.
             let mut second = self.client.watermark(id_at(shard)).await?.timestamp_us / 1_000_000;
@@ -66,7 +74,8 @@ impl Wallet {
                 }
             }
         }
-        Ok(!std::mem::take(&mut self.holdings.trail.ended_shards).is_empty())
+        self.holdings.trail.ended_shards.clear();
+        Ok(true)
     }
 
     /// By the last search. The payment's other coins that were received use up what its refunds leave.

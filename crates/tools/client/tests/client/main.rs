@@ -200,6 +200,10 @@ impl Service for StubNode {
         ledger()
     }
 
+    fn last_lost_expiry(&self) -> Expiry {
+        self.ledger_state.lock().lost.iter().map(PaymentId::expiry).max().unwrap_or_default()
+    }
+
     fn leaders(&self) -> Vec<(u32, Option<String>)> {
         (0..).step_by(1 << 24).zip(self.grid().1).collect()
     }

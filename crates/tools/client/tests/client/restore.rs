@@ -144,3 +144,15 @@ async fn a_slow_clock_is_found_out_although_a_restore_hides_every_expiry() {
     wallet.pay(&[output(key(5).public(), 30)], b"").await.unwrap();
     assert_eq!(wallet.balance(), 70);
 }
+
+/// Only the lost ID itself is called `maybe_lost` here, as if its shard had split off after the cut.
+#[tokio::test]
+async fn a_copy_waits_for_a_refund_that_was_lost_in_a_shard_that_it_never_saw() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[1]).await;
+    let (paid, backup) = (sale(&cluster, wallet.owner(), "a").coin.payment, crate::wallet::copy_of(&folder));
+    wallet.refund(paid, None, None).await.unwrap();
+    cluster.restore(3);
+    let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+    assert!(matches!(copy.refund(paid, None, None).await, Err(WalletError::JustRestored)));
+}

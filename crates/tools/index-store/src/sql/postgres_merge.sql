@@ -1,9 +1,6 @@
 CREATE OR REPLACE FUNCTION merge_hook() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$ BEGIN
     IF (new.due IS NOT NULL OR new.free > 0) AND EXISTS (SELECT 1 FROM hooks WHERE id = new.id) THEN
-        UPDATE hooks SET since = new.since WHERE id = new.id AND since > new.since;
-        IF FOUND THEN
-            DELETE FROM queues WHERE id = new.id;
-        END IF;
+        INSERT INTO earlier_starts SELECT id, new.since FROM hooks WHERE id = new.id AND since > new.since;
         RETURN NULL;
     END IF;
     RETURN new;

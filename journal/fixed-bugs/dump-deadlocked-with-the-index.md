@@ -1,0 +1,8 @@
+# A dump of `hooks` deadlocked with the running index, and was dropped whole
+
+- **Found by:** an independent tester of the clients and connectors (a model).
+- **Outcome:** Fixed.
+- **Test:** `a_dump_waits_for_no_hook_that_the_index_has_locked`.
+- **Cost:** One more table, and a look at it every second.
+
+The trigger that merges a dump locked the hooks that were there in the dump's order, and readers lock them in the order of their IDs. It now locks none. It notes the earlier start in a table of its own, and the index applies that afterwards.
