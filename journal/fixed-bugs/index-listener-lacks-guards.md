@@ -20,3 +20,5 @@ The nodes' `ApiServer` now serves the index. It must know at once whether a toke
 An anonymous connection runs while all the others wait, and SQLite may block. So each request has a task of its own, and a statement's download lifts its connection's limits and then closes it.
 
 The certificate's files are read every second, as a node's are.
+
+At first, a connection that was to be closed had a node's 5 s to finish. An independent tester (a model) showed that this cut valid waits on a proxy's shared connection. It now has an hour: see `a_wait_is_answered_although_it_is_the_last_request_of_an_anonymous_connection`.

@@ -16,6 +16,8 @@ It merges the copy and the database hook by hook: the later change wins, and onl
 
 The copy does not help if the database is lost before a failed write to the archive has been repeated, or together with the index's token, as in a restore of the ledger. So backups are still advised.
 
+An independent tester (a model) read the first version, and found two faults. A rate-limited token could fill the stores, and a row from an old dump replaced its newer copy. `only_a_token_without_a_rate_limit_has_a_locker` and `a_copy_wins_over_a_row_from_an_older_dump` cover those. 1.0.0 kept no times of changes, so of two versions that both come from it, the database's still wins.
+
 ## What lost
 
 - **A copy in the index's other databases.** The default index has one disk.

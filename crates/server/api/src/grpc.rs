@@ -248,7 +248,10 @@ impl Tollgate for Grpc {
 
     async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {
         let (token, asked) = (token(&request), request.get_ref());
-        self.service.authorize_reader(token, Scope::Feed)?;
+        // A locker has no quota, so it is only for tokens that may fill the archive with payments anyway.
+        if self.service.has_rate_limit(self.service.authorize_reader(token, Scope::Feed)?) {
+            return Err(Status::permission_denied("a locker needs a credential that has no rate limit"));
+        }
         if !self.service.visible_owners(token)?.is_empty() {
             return Err(Denied::OtherOwner.into());
         }

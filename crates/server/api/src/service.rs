@@ -123,6 +123,10 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
+    fn has_rate_limit(&self, _caller: Caller) -> bool {
+        false
+    }
+
     /// Uses this token's locker in the archive. `None` means "retry".
     fn use_locker<'a>(
         &'a self,

@@ -160,6 +160,10 @@ impl Service for PublicService {
         })
     }
 
+    fn has_rate_limit(&self, caller: Caller) -> bool {
+        self.access.keyring().rate_limit(caller.client).is_some()
+    }
+
     fn use_locker<'a>(
         &'a self,
         token: Option<&'a str>,

@@ -115,3 +115,18 @@ async fn a_dump_waits_for_no_hook_that_the_index_has_locked() {
     disk.run("BEGIN; UPDATE hooks SET due = free; PREPARE TRANSACTION 'reader';").unwrap();
     disk.run("SET lock_timeout = '5s'; INSERT INTO hooks SELECT * FROM dump").unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_wins_over_a_row_from_an_older_dump() {
+    for is_postgres in [false, true] {
+        let disk = Disk::empty(is_postgres).await.unwrap();
+        let (database, owner) = with_a_hook(&disk.location()).await;
+        let hook = async || database.hooks(owner).await.unwrap().1.remove(0).0;
+        let (_, rows) = disk.dump_hooks().unwrap();
+        database.set_hook(&Hook { secret: vec![5; 32], ..hook().await }, 8, None).await.unwrap();
+        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+        disk.run(&format!("DELETE FROM hooks; {rows}")).unwrap();
+        assert!(database.merge_hooks(owner, &copy).await.unwrap() == copy);
+        assert_eq!(hook().await.secret, [5; 32]);
+    }
+}

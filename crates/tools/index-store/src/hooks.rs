@@ -68,7 +68,7 @@ impl Database {
             None
         };
         if let Some(id) = id {
-            note_change(&mut transaction, hook.owner, id, false).await?;
+            note_change(&mut transaction, hook.owner, id).await?;
         }
         transaction.commit().await.map(|()| id)
     }
@@ -89,7 +89,7 @@ impl Database {
         let (mut transaction, _) = self.begin_change(owner, revision).await?;
         let was_there = remove(&mut transaction, owner, id).await?;
         if was_there {
-            note_change(&mut transaction, owner, id, true).await?;
+            note_change(&mut transaction, owner, id).await?;
         }
         if revision.is_none() && was_there {
             let sql = "UPDATE revisions SET unordered_removals = unordered_removals + 1 WHERE owner = $1";

@@ -67,34 +67,28 @@ pub(crate) async fn note_change(
     transaction: &mut Transaction<'_>,
     owner: PublicKey,
     id: HookId,
-    is_removed: bool,
 ) -> Result<()> {
     let sql = "SELECT max(time) FROM changes WHERE owner = $1";
     let last_us = transaction.run(sql, row![&owner.0[..]]).await?[0][0].number();
     let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    record(transaction, owner, id, now_us.max(last_us + 1), is_removed).await?;
-    let sql = "DELETE FROM changes WHERE owner = $1 AND removed = 1
+    record(transaction, owner, id, now_us.max(last_us + 1)).await?;
+    let sql = "DELETE FROM changes WHERE owner = $1 AND hook IS NULL
         AND id NOT IN (SELECT id FROM changes WHERE owner = $1 ORDER BY time DESC LIMIT $2)";
     transaction.run(sql, row![&owner.0[..], KEPT_CHANGES]).await.map(drop)
 }
 
-async fn record(
-    transaction: &mut Transaction<'_>,
-    owner: PublicKey,
-    id: HookId,
-    time_us: u64,
-    is_removed: bool,
-) -> Result<()> {
-    let sql =
-        "INSERT INTO changes VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET time = $3, removed = $4";
-    transaction.run(sql, row![&id[..], &owner.0[..], time_us, u32::from(is_removed)]).await.map(drop)
+/// Gives this time to the hook as it is now, or to its absence.
+async fn record(transaction: &mut Transaction<'_>, owner: PublicKey, id: HookId, time_us: u64) -> Result<()> {
+    let sql = "INSERT INTO changes VALUES ($1, $2, $3, (SELECT hook FROM hooks WHERE id = $1))
+        ON CONFLICT (id) DO UPDATE SET time = excluded.time, hook = excluded.hook";
+    transaction.run(sql, row![&id[..], &owner.0[..], time_us]).await.map(drop)
 }
 
 async fn versions(transaction: &mut Transaction<'_>, owner: PublicKey) -> Result<HookVersions> {
-    let sql = "SELECT id, (SELECT time FROM changes WHERE changes.id = hooks.id AND removed = 0), hook, since
+    let sql = "SELECT id, (SELECT time FROM changes WHERE changes.id = hooks.id AND changes.hook = hooks.hook), hook, since
         FROM hooks WHERE owner = $1
         UNION ALL SELECT id, time, NULL, 0 FROM changes
-        WHERE owner = $1 AND removed = 1 AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
+        WHERE owner = $1 AND hook IS NULL AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
     let mut versions = HookVersions::new();
     for row in transaction.run(sql, row![&owner.0[..]]).await? {
         let hook = if row[2] == Value::Null { None } else { Some((row[2].decode()?, row[3].number())) };
@@ -111,14 +105,22 @@ async fn adopt(
     version: &HookVersion,
 ) -> Result<()> {
     if let Some((hook, since_us)) = &version.hook {
+        let sql = "DELETE FROM queues WHERE id = $1 AND NOT EXISTS (SELECT 1 FROM hooks WHERE id = $1)";
+        transaction.run(sql, row![&id[..]]).await?;
         let sql =
             "INSERT INTO hooks (id, owner, hook, since, due, free, failing) VALUES ($1, $2, $3, $4, 0, 0, 0)";
         transaction.run(sql, row![&id[..], &owner.0[..], Value::encode(hook), *since_us]).await?;
-        // The table's trigger keeps a row that was there.
+        // The table's trigger keeps a row that was there. Its secret may be the newer, if a process of 1.0.0 set it.
+        let old: Hook =
+            transaction.run("SELECT hook FROM hooks WHERE id = $1", row![&id[..]]).await?[0][0].decode()?;
+        if old.secret != hook.secret {
+            let sql = "UPDATE queues SET rival_secrets = $2 WHERE id = $1";
+            transaction.run(sql, row![&id[..], Value::encode(&vec![old.secret])]).await?;
+        }
         let sql = "UPDATE hooks SET hook = $2, due = free WHERE id = $1";
         transaction.run(sql, row![&id[..], Value::encode(hook)]).await?;
     } else {
         hooks::remove(transaction, owner, id).await?;
     }
-    record(transaction, owner, id, version.changed_us, version.hook.is_none()).await
+    record(transaction, owner, id, version.changed_us).await
 }

@@ -81,3 +81,16 @@ async fn the_sdk_follows_no_redirect() {
     assert!(sdk.balance(Address(new_key().public())).await.is_err());
     assert_eq!((proxy.requests(), elsewhere.requests()), (1, 0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_token_without_a_rate_limit_has_a_locker() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    for (arguments, has_one) in [("shop", false), ("index --no-rate-limit", true)] {
+        let arguments = format!("credential issue {arguments} --scope pay,feed");
+        let token = cluster.local.command().args(arguments.split(' ')).output().unwrap().stdout;
+        let endpoint = cluster.endpoints[0].clone().with_token(String::from_utf8(token).unwrap().trim());
+        let client = tollgate_client::Client::new(endpoint).unwrap().with_deadline(PATIENCE);
+        let request = tollgate_proto::v1::LockerRequest { key: vec![0; 16].into(), ..Default::default() };
+        assert_eq!(client.use_locker(&request).await.is_ok(), has_one);
+    }
+}

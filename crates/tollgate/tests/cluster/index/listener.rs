@@ -45,3 +45,16 @@ async fn a_renewed_certificate_is_shown_without_a_restart() {
     assert!(renewal.unwrap().status.success());
     eventually("the new certificate", async || shown().await.filter(|it| *it != old)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_is_answered_although_it_is_the_last_request_of_an_anonymous_connection() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]);
+    eventually("the index", async || index.log().find("serving on")).await;
+    for _ in 0..31 {
+        index.api.request(Method::GET, "/").send().await.unwrap().bytes().await.unwrap();
+    }
+    let wait =
+        index.api.about(Method::GET, cluster.alice.public(), "payments?wait_for_match=true&timeout_s=7");
+    wait.send().await.unwrap();
+}

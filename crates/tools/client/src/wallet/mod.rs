@@ -87,6 +87,9 @@ struct Holdings {
     /// The receipts of calls whose end this folder has not seen.
     #[serde(default)]
     interrupted_receipts: BTreeSet<PaymentId>,
+    /// The bytes, in hexadecimal, of receipts that were left in doubt since the last complete search.
+    #[serde(default)]
+    set_aside: Vec<String>,
     /// The coins at invoices' keys that `receive` has begun to take, each with its invoice.
     #[serde(default)]
     offered: Vec<(Input, String)>,

@@ -38,8 +38,7 @@ impl Wallet {
         let (all, mut search) = (self.client.timeouts.deadline, Search::Complete);
         for time in [all / FIRST_SEARCH_ONE_IN, all - all / FIRST_SEARCH_ONE_IN] {
             search = self.catch_up(time).await?;
-            if search == Search::Complete
-                || (self.confirm(anchors(&self.holdings.trail)).await && self.balance() >= needed.into())
+            if search == Search::Complete || (self.confirm(&anchors).await && self.balance() >= needed.into())
             {
                 return Ok(Search::Complete);
             }
@@ -48,9 +47,10 @@ impl Wallet {
     }
 
     /// Whether each is known and unspent. That proves nothing after a restore, which makes spent coins unspent.
-    async fn confirm<const N: usize>(&mut self, anchors: [Option<Input>; N]) -> bool {
+    async fn confirm<const N: usize>(&mut self, anchors: impl Fn(&Trail) -> [Option<Input>; N]) -> bool {
         let client = self.client.with_deadline(self.client.timeouts.deadline / FIRST_SEARCH_ONE_IN);
-        for anchor in anchors {
+        self.follow_accepted_receipts(&client).await;
+        for anchor in anchors(&self.holdings.trail) {
             let Some((anchor, epoch)) = anchor.zip(self.holdings.trail.complete_in) else { return false };
             match tokio::try_join!(client.coin(anchor), client.watermark(anchor.coin.payment)) {
                 Ok((CoinState::Unspent(_), shard)) if shard.epoch == epoch => self.holdings.keep([anchor]),

@@ -7,12 +7,15 @@
 
 use std::collections::HashMap;
 
-use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey, RANDOM_NONCES, SecretKey};
+use tollgate_payment::{
+    Amount, Draft, Input, Output, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment,
+};
 
 use super::invoices::Offer;
 use super::once::unless_beaten;
 use super::trail::Trail;
 use super::{Cosigner, Wallet, WalletError, WalletEvent};
+use crate::Client;
 
 impl Wallet {
     /// Takes the invoice, if the offer's refunds leave at least `due`. Returns the receipt's ID.
@@ -125,6 +128,20 @@ impl Wallet {
     fn set_aside_doubt(&mut self) {
         if let Some(signed) = self.in_doubt.take() {
             self.holdings.unconfirmed.extend(signed.payment().coins());
+            self.holdings.set_aside.push(hex::encode(signed.bytes()));
+        }
+    }
+
+    /// Without the feed, only the ledger can say that a receipt which was set aside has moved the anchors.
+    pub(super) async fn follow_accepted_receipts(&mut self, client: &Client) {
+        for text in self.holdings.set_aside.clone() {
+            if let Some(signed) = hex::decode(&text).ok().and_then(|it| SignedPayment::decode(it.into()).ok())
+                && client.is_accepted(signed.id()).await == Ok(true)
+            {
+                let (keys, receipt) = (self.keys(), signed.payment());
+                self.holdings.trail.note_own(&keys, receipt);
+                self.holdings.set_aside.retain(|it| *it != text);
+            }
         }
     }
 }

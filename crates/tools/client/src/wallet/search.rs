@@ -125,6 +125,7 @@ impl Wallet {
             holdings.coins.extend(coins);
             holdings.is_stale = false;
             holdings.trail.note_complete();
+            holdings.set_aside.clear();
         }
         self.save()?;
         Ok(outcome)

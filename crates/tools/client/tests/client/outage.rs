@@ -105,3 +105,25 @@ fn references(cluster: &StubCluster) -> Vec<Vec<u8>> {
     let paid = payments.filter(|it| !it.reference().is_empty() && payees.contains(&it.spend(0).owner));
     paid.map(|it| it.reference().into()).collect()
 }
+
+#[tokio::test]
+async fn a_killed_receive_does_not_stop_a_wallet_that_lacks_the_feed() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    wallet.search().await.unwrap();
+    cluster.0.lock().is_feed_down = true;
+    let (killed, coin) = (copy_of(&folder), sale(&cluster, wallet.owner(), "a"));
+    wallet.receive(coin.coin, coin.amount, Some("a"), None).await.unwrap();
+
+    let (path, receipt) =
+        (killed.path().join(format!("{}.json", ledger().id)), cluster.0.lock().records.last().cloned());
+    let in_doubt = format!(r#""in_doubt": "{}""#, hex::encode(receipt.unwrap().bytes()));
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(r#""in_doubt": """#, &in_doubt))
+        .unwrap();
+    let mut wallet = Wallet::open(killed.path(), client(&[cluster.healthy().await])).await.unwrap();
+    wallet.pay_request(&request("b"), None).await.unwrap();
+    assert!(matches!(
+        wallet.receive(coin.coin, coin.amount, Some("a"), None).await,
+        Err(WalletError::Interrupted)
+    ));
+}

@@ -1,6 +1,7 @@
 //! The API's socket, which is served by the nodes' own server and so has their limits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
@@ -14,6 +15,8 @@ use crate::Settings;
 
 /// Each request that waits for a payment holds a connection, so the index takes more than a node.
 const CONNECTIONS: usize = 16_384;
+/// A connection that is to be closed may be amid a valid token's wait or download, as when a proxy shares it.
+const LAST_RESPONSE_WITHIN: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Listener {
     socket: std::net::TcpListener,
@@ -31,8 +34,12 @@ impl Listener {
             certificate.is_some() || address.ip().is_loopback() || settings.behind_proxy,
             "tokens would reach {address} in the clear; give --tls-certificate and --tls-key, or --behind-proxy"
         );
-        let mut limits =
-            Limits { connections: CONNECTIONS, request_timeout: 2 * ANSWER_WITHIN, ..Limits::default() };
+        let mut limits = Limits {
+            connections: CONNECTIONS,
+            request_timeout: 2 * ANSWER_WITHIN,
+            stop_timeout: LAST_RESPONSE_WITHIN,
+            ..Limits::default()
+        };
         if certificate.is_none() {
             // All clients have the address of the proxy, or of this machine.
             limits.connections_per_address = CONNECTIONS;
