@@ -60,6 +60,7 @@
 - [Drained nodes that were switched off kept a restarted cluster from accepting payments](drained-nodes-on-the-panel.md)
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
+- [A dump of `hooks` deadlocked with the running index, and was dropped whole](dump-deadlocked-with-the-index.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
@@ -201,6 +202,7 @@
 - [One zone could come to hold a quorum of a shard's witnesses](one-zone-gets-the-quorum.md)
 - [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
+- [Beside 400 open orders, Go's and TypeScript's wait for a paid invoice timed out](open-orders-starved-a-paid-one.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
 - [With most nodes down, no critical alert fired](outage-raised-no-critical-alert.md)
@@ -227,6 +229,7 @@
 - [An archive at `s3://bucket/team~a` was written below `team%7Ea`](prefix-was-escaped.md)
 - [Probes and an alarm ignored what the shards were doing](probes-and-alarms-ignored-the-shards.md)
 - [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
+- [Python's `expiry()` waited 30 s for a dead shard that the payment did not need](python-expiry-waited-for-a-shard.md)
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
@@ -242,6 +245,7 @@
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
+- [A wallet repeated a refund that a restore had lost in a new shard](refund-lost-in-a-new-shard.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
 - [After a restore, `refund` signed a lost refund again](refund-repeated-after-a-restore.md)
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
@@ -249,6 +253,7 @@
 - [A refused `witness abandon` left its note](refused-abandonment-leaves-a-note.md)
 - [A refused repair held up the others](refused-repair-holds-up-others.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
+- [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
@@ -288,6 +293,7 @@
 - [A restored node ran the old cluster's logs, and stopped the new cluster](restored-node-runs-old-data.md)
 - [`plan --retire` stopped a cluster for good, and then refused](retires-and-then-refuses.md)
 - [`plan --retire` took abandoned witnesses for a quorum](retiring-the-abandoned-witnesses.md)
+- [A database that was down when `--readers` changed ended the index when it returned](returning-database-ended-the-index.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
