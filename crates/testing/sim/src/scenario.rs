@@ -11,6 +11,8 @@ use crate::{Attack, WitnessedAttack, world::World};
 pub enum Scenario {
     /// Random faults of every kind.
     Storm,
+    /// A storm with the sizes, settings and rates of faults that this other seed draws.
+    StormLike(u64),
     /// Most faults are twins.
     Twins,
     /// Hostile clients, amid many moves, splits and horizons.
@@ -32,15 +34,17 @@ impl Scenario {
     }
 
     pub fn run(self, seed: u64) -> SimReport {
+        let storm = |rng: &mut SimRng| Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng);
         let draw = |rng: &mut SimRng| match self {
-            Self::Storm => Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng),
+            Self::Storm => storm(rng),
+            Self::StormLike(other) => storm(&mut SimRng::new(other)),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
             Self::Attack(attack) => attack.mix(rng),
             Self::WitnessedAttack(attack) => attack.mix(rng),
         };
         judge(seed, World::new(seed, draw), |world| match self {
-            Self::Storm | Self::Twins => world.play(),
+            Self::Storm | Self::StormLike(_) | Self::Twins => world.play(),
             Self::Hostile => {
                 world.workload.turn_hostile();
                 world.play();

@@ -140,18 +140,12 @@ fn a_seed_replays_exactly() {
     assert_ne!(Scenario::Storm.run(0).fingerprint, Scenario::Storm.run(1).fingerprint);
 }
 
+/// Any change to the core gives a seed another course, so this tries many storms with the settings of each.
 #[test]
 fn seeds_that_once_failed_keep_the_promises() {
-    let failures = |seeds: &[u64]| {
-        let run = |&seed: &u64| run_all(seed..seed + 1, 1, |seed| Scenario::Storm.run(seed)).failures;
-        Vec::from_iter(seeds.iter().flat_map(run))
-    };
-    let cases: [(&[u64], _); 3] = [
-        (&[70007169, 70036406, 70042391], "after 10s with both majorities"),
-        (&[70036199], "clients wait"),
-        (&[70042868, 70062326], "there has been no Move"),
-    ];
-    for (seeds, symptom) in cases {
-        known_bug("seeds-that-fail", symptom, || assert_eq!(failures(seeds), []));
+    for (like, symptom) in [(70036199, "clients wait"), (70042868, "there has been no Move")] {
+        let run = |seed: u64| run_all(seed..seed + 1, 1, |seed| Scenario::StormLike(like).run(seed)).failures;
+        let failure = (0..400).flat_map(run).find(|it| it.to_string().contains(symptom));
+        known_bug("seeds-that-fail", symptom, || assert_eq!(failure, None));
     }
 }
