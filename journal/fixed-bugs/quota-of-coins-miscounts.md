@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `quota` in the ledger's shard tests.
-- **Cost:** Format 26. For each 256 coins of a token with a rate limit, a shard logs one small write and keeps one row. Counts begin anew with the raise, and there is no quota between the restart and the raise. A token now also accounts for coins that it only passed on.
+- **Cost:** Format 26. For each 256 coins of a token with a rate limit, a shard logs one small write and keeps one row. Counts begin anew with the raise, and there is no quota between the restart and the raise. A token now also accounts for another limited token's coins that it passes on.
 
 ## How it showed
 
@@ -14,9 +14,13 @@ A client was charged when it took a shard beyond its peak, and charges only adde
 
 ## The fix
 
-A shard knows [who made one coin in 256](../../crates/core/ledger/src/state/makers.rs), chosen by keyed bits of the coin's tag. The row is replicated, goes with its coin in a split, and ends when anybody spends the coin. So a count depends only on which coins exist. At 100,000 coins its standard error is 5%.
+A shard knows [who made one coin in 256](../../crates/core/ledger/src/state/makers.rs), chosen by keyed bits of the coin's tag. The row is replicated, goes with its coin in a split, and ends when anybody spends the coin. Spending a coin that has no maker earns the right to make one. A count of 100,000 has a standard error of 5%. A client that has passed on as many may by chance account for about 7,000.
 
 A client that is over may not add coins to a shard, wherever its inputs lie, except for a small allowance so that sweeps can land. Each client has [a reserve](../../crates/core/ledger/src/proposer/quota.rs), which the others must leave free.
+
+## What failed
+
+An independent tester (a model) read our first version, and saw two faults. The reserves took a fifth of the room, so beside many idle tokens one hoarder put every busy token over its quota. And a token that only passed imported coins on came to account for them all.
 
 ## Options that we rejected without building them
 

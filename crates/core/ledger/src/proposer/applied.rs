@@ -70,14 +70,18 @@ impl Proposer {
         if let Step::Release(tag, ticket) = step {
             self.releasing.remove(&(tag, ticket));
         }
+        let spent = if let Step::Commit(commit) = step { commit.inputs } else { &[] };
+        let nobodys = spent.iter().filter(|&&tag| self.growth.is_nobodys(&state.makers, tag)).count();
         let reply = state.apply_step(step);
         match (step, claimed) {
-            (Step::Settle(_), Some((coin, spender))) => {
+            (Step::Settle(tag), Some((coin, spender))) => {
+                self.growth.note_claim_ended(tag, true);
                 self.busy.note_end(&coin);
                 self.spenders.remember(&coin, &spender);
                 return self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
             (Step::Release(tag, _), Some((coin, _))) if state.claim(tag).is_none() => {
+                self.growth.note_claim_ended(tag, false);
                 self.busy.note_end(&coin);
                 return self.hand_over(state, coin);
             }
@@ -89,6 +93,7 @@ impl Proposer {
                 self.aborting.remove(&(payment, ticket));
                 self.parking.wake(Awaited::Abort(payment), &mut self.backlog);
             }
+            (Step::Plain(&Write::NoteMaker { tag, .. }), _) => self.growth.note_maker_applied(tag),
             (Step::Plain(_), _) => {}
         }
         let sender = self.queue.pop_sender();
@@ -106,9 +111,12 @@ impl Proposer {
                         self.claim_age(state, &claim.coin, now),
                     );
                 }
+                self.growth.note_claimed(sender.client, &state.makers, claim.tag);
                 self.grant(&sender, claim, watermark);
             }
-            (Step::Commit(commit), ShardReply::Accepted) => self.growth.note_accepted(sender.client, commit),
+            (Step::Commit(commit), ShardReply::Accepted) => {
+                self.growth.note_accepted(sender.client, commit, nobodys)
+            }
             _ => {}
         }
         sender.caller.reply(&mut self.replies, reply);

@@ -37,6 +37,10 @@ impl Makers {
         }
     }
 
+    pub fn knows(&self, tag: CoinTag) -> bool {
+        self.of_sample.contains_key(&tag)
+    }
+
     fn forget(&mut self, tag: CoinTag) {
         let Some(client) = self.of_sample.remove(&tag) else { return };
         let left = self.samples.remove(&client).expect("each sample is counted") - 1;
