@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `quota` in the ledger's shard tests.
-- **Cost:** Format 26. For each 256 coins of a token with a rate limit, a shard logs one small write and keeps one row. Counts begin anew with the raise, and there is no quota between the restart and the raise. A token now also accounts for another limited token's coins that it passes on.
+- **Cost:** Format 26. For each 256 coins of a token with a rate limit, a shard logs one small write and keeps one row. Counts begin anew with the raise. Until then a shard logs the old charges, for what each client makes beyond what it spends. A token now also accounts for another limited token's coins that it passes on.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A client that is over may not add coins to a shard, wherever its inputs lie, exc
 
 ## What failed
 
-An independent tester (a model) read our first version, and saw two faults. The reserves took a fifth of the room, so beside many idle tokens one hoarder put every busy token over its quota. And a token that only passed imported coins on came to account for them all.
+An independent tester (a model) read our first version, and showed three faults. There was no quota until the format was raised. The reserves took a fifth of the room, so beside many idle tokens one hoarder put every busy token over its quota. And a token that only passed imported coins on came to account for them all.
 
 ## Options that we rejected without building them
 

@@ -20,13 +20,14 @@ pub(crate) struct Quotas {
 
 impl Quotas {
     pub fn current(&mut self, view: &View, memory: MemoryUsage) -> CoinQuota {
-        if view.format.uses(MAKERS_FORMAT) && self.view_version.replace(view.version) != Some(view.version) {
+        if self.view_version.replace(view.version) != Some(view.version) {
             let limited = view.credentials.iter().filter(|it| it.rate_limit.is_some());
             self.clients = Arc::new(limited.map(|it| client_of(&it.token_sha256)).collect());
         }
         let free_bytes = memory.free_bytes().saturating_sub(BUFFER_BYTES);
         CoinQuota {
             clients: self.clients.clone(),
+            notes_makers: view.format.uses(MAKERS_FORMAT),
             room_percent: free_bytes.saturating_mul(100) / memory.used_bytes.max(1),
         }
     }

@@ -22,7 +22,6 @@ enum StateChunk {
     Spool(SpoolPiece),
     Revoked(Vec<ClientId>),
     Reserved(Vec<Reservation>),
-    /// Checkpoints of format 25 have it. It is skipped.
     Charges(Vec<(ClientId, u64)>),
     /// Since format 26.
     Makers(Vec<(CoinTag, ClientId)>),
@@ -51,9 +50,11 @@ impl<H: History> ShardState<H> {
         let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
         let reserved = self.reservations.capture();
         let reserved = reserved.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Reserved(rows.to_vec()));
+        let charges = Vec::from_iter(self.makers.charges.clone());
+        let charges = charges.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Charges(rows.to_vec()));
         let makers = self.makers.capture();
         let makers = makers.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Makers(rows.to_vec()));
-        let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(makers);
+        let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(charges).chain(makers);
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -78,7 +79,7 @@ impl<H: History> ShardState<H> {
             StateChunk::Aborts(rows) => {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
-            StateChunk::Charges(_) => {}
+            StateChunk::Charges(rows) => self.makers.charges.extend(rows),
             StateChunk::Makers(rows) => {
                 rows.into_iter().for_each(|(tag, client)| self.makers.note_made(tag, client))
             }

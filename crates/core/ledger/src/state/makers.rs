@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use tollgate_coins::CoinTag;
 use tollgate_topology::{ClientId, IdRange};
 
-const COINS_PER_SAMPLE: u64 = 256;
+pub(crate) const COINS_PER_SAMPLE: u64 = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Makers {
     of_sample: BTreeMap<CoinTag, ClientId>,
     /// How many of those each client has. None is zero.
     samples: BTreeMap<ClientId, u64>,
+    /// Format 25 has only these: how many coins each client has added. They never fall.
+    pub charges: BTreeMap<ClientId, u64>,
 }
 
 impl Makers {
@@ -53,7 +55,7 @@ impl Makers {
     }
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
-        self.samples.keys().copied()
+        self.samples.keys().chain(self.charges.keys().filter(|it| !self.samples.contains_key(it))).copied()
     }
 
     pub fn capture(&self) -> Vec<(CoinTag, ClientId)> {
@@ -61,7 +63,8 @@ impl Makers {
     }
 
     pub fn split_off(&mut self, upper: IdRange) -> Self {
-        let mut theirs = Self::default();
+        self.charges.values_mut().for_each(|coins| *coins /= 2);
+        let mut theirs = Self { charges: self.charges.clone(), ..Self::default() };
         for (tag, client) in self.capture().into_iter().filter(|(tag, _)| upper.contains_prefix(tag.prefix()))
         {
             self.forget(tag);
