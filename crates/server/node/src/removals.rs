@@ -36,7 +36,9 @@ impl Removals for RemovalCheck {
         Box::pin(async move {
             let revoked = BTreeSet::from_iter(view.revoked_names().map(String::from));
             if !view.format.uses(REVOCATIONS_FORMAT) {
-                return Err("witnesses take it until you have run `tollgate upgrade`".into());
+                // A dead node must be removed before the raise, so this cannot wait for that.
+                tracing::warn!("witnesses take a removed certificate until you have run `tollgate upgrade`");
+                return Ok(());
             }
             self.witnesses.revoke(revoked.clone());
             let deadline = Instant::now() + SPREAD_WITHIN;
