@@ -12,7 +12,7 @@ Each of these commands read the past and then paid, from coins of its own choice
 ## The rule
 
 1. Read the key's feed, to the present if possible. That gives the key's state at one moment, the *trail*. Add this folder's own later payments.
-2. If those show the thing done, refuse. If the search did not end, say "not known", unless an earlier one ended in this epoch and the anchor is known and unspent.
+2. If those show the thing done, refuse. If the search did not end, say "not known", unless an earlier one ended in this epoch and the anchor is known and unspent. A refund has no such exception.
 3. Otherwise pay, with the anchor among the inputs. If a rival has spent an input, go back to 1.
 
 A refund's anchor is its payment's first coin while that is unspent, and otherwise the main key's oldest coin, by timestamp and then by ID. Python can find that from the index.

@@ -10,3 +10,5 @@
 Take two copies of an empty wallet, and tell each of another coin. Without the feed, neither can learn of the other's. If both pay one request, their payments share no coin, and the ledger keeps nothing else by which they could conflict, since a reservation expires. Each copy sees just what it would see if it were alone. So either both pay, or a wallet that is alone refuses too.
 
 Nodes could let whoever proves that it holds a key read that key's feed. That would give every paying token a reader's share of the nodes, which operators now grant by the `feed` scope, so we have not done it.
+
+`refund` needs a complete search every time, since another program's refund need not spend the anchor.

@@ -35,8 +35,8 @@ impl Wallet {
         let first_coin = FirstCoin::of(self.owner(), signed.payment(), timestamp_us);
         let (reference, deadline) = (refund_reference(id), self.deadline());
         loop {
-            let needed = amount.map_or(paid, Amount::get);
-            self.search_for(needed, |trail| [trail.refund_anchor(first_coin)]).await?.require()?;
+            // Other programs' refunds, such as those of Python's client in 1.0.0, need not spend the anchor.
+            self.catch_up(self.client.timeouts.deadline).await?.require()?;
             self.search_invoice_keys(timestamp_us).await?;
             let left = self.left_of(id, paid).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);

@@ -27,7 +27,8 @@ async fn one_copy_goes_on_without_the_feed_and_the_other_waits_for_it() {
         wallet.receive(first.coin, first.amount, Some(name), None).await.unwrap();
         let again = copy.receive(second.coin, second.amount, Some(name), None).await;
         assert!(matches!(again, Err(WalletError::NotKnown(_))));
-        wallet.refund(second.coin.payment, None, None).await.unwrap();
+        let refund = wallet.refund(second.coin.payment, None, None).await;
+        assert!(matches!(refund, Err(WalletError::NotKnown(_))), "another program may have made one");
         assert!(matches!(copy.refund(second.coin.payment, None, None).await, Err(WalletError::NotKnown(_))));
         assert!(matches!(copy.pay_request(&request(name), None).await, Err(WalletError::NotKnown(_))));
     }
