@@ -71,7 +71,8 @@ impl Mirrors {
     pub async fn vet_new_stores(&self) -> Result<(Comparison, bool)> {
         let mut comparison = self.compare(names::EPOCHS).await?;
         comparison.restored.extend(self.mend_side_files().await?.restored);
-        let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
+        // A file that seems damaged may only be throttled, and the operator gives up the old store on this verdict.
+        let is_clean = comparison.fault.is_none() && !comparison.is_partial;
         Ok((comparison, is_clean))
     }
 

@@ -416,3 +416,19 @@ async fn an_upload_that_has_reached_only_the_new_store_so_far_is_no_sign_of_a_fo
     let (comparison, is_clean) = tokio::join!(node.vet_new_stores(), arrival).0.unwrap();
     assert!(is_clean, "{comparison:?}");
 }
+
+#[tokio::test]
+async fn a_new_store_does_not_pass_while_it_lacks_a_file_that_the_other_fails_to_read() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    append(&node, writer(1), origin(), 0).await.unwrap();
+    let [old, new] = sites.paths(&names::segment(&origin()));
+    let sound = fs::read(&old).unwrap();
+    fs::remove_file(&new).unwrap();
+    // Reads that fail twice look like this to a node.
+    fs::write(&old, [0; 500]).unwrap();
+    assert!(!node.vet_new_stores().await.unwrap().1);
+    fs::write(&old, &sound).unwrap();
+    assert!(node.vet_new_stores().await.unwrap().1);
+    assert_eq!(fs::read(new).unwrap(), sound);
+}
