@@ -22,6 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A ledger is under load if it changes within this time, after the wait for quiet is over.
 const LOAD_SHOWS_WITHIN: Duration = Duration::from_secs(3);
 const ARCHIVED_WITHIN: Duration = Duration::from_secs(60);
+/// A new shard may write to a slow store before its split has arrived there.
+const SPLIT_ARRIVES_WITHIN: Duration = Duration::from_secs(20);
 
 /// Check that the ledger's totals add up
 ///
@@ -258,7 +260,13 @@ pub fn saved_issuer(admin: &Path, archived: LedgerId) -> Result<PublicKey> {
 async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::Result<Vec<String>> {
     let (ledger, epoch) = (source.ledger(), source.epoch().number);
     let archive = Archive::open(location.store()?, ledger, epoch, ArchiveLimits::default()).await?;
-    let survey = archive.survey(Depth::Headers).await?;
+    let mut survey = archive.survey(Depth::Headers).await?;
+    let deadline = Instant::now() + SPLIT_ARRIVES_WITHIN;
+    while !survey.unattached.is_empty() && Instant::now() < deadline {
+        sleep(SPLIT_ARRIVES_WITHIN / 4).await;
+        let still = archive.survey(Depth::Headers).await?.unattached;
+        survey.unattached.retain(|it| still.contains(it));
+    }
     let mut gaps = Vec::from_iter(
         survey.unattached.iter().map(|it| format!("the split that began stream {it:08x} is missing")),
     );
@@ -272,6 +280,8 @@ async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::
                 .map(|it| format!("stream {shard:08x} lacks records {} to {}", it.start, it.end - 1)),
         );
     }
+    let unsealed = archive.sealed_gaps().await?;
+    gaps.extend(unsealed.iter().map(|it| format!("no sealed file has the IDs from {:08x} on that expire at {}", it.prefix(), it.expiry().0)));
     Ok(gaps)
 }
 

@@ -17,12 +17,8 @@ pub(crate) fn divide(mut old: Vec<IdRange>, count: usize) -> Vec<IdRange> {
 }
 
 /// Whether every ID lies in one of the ranges.
-pub(crate) fn cover_all(mut ranges: Vec<FineRange>) -> bool {
-    ranges.sort_unstable();
-    let reach = |next: u128, it: &FineRange| {
-        if u128::from(it.first) <= next { next.max(u128::from(it.last) + 1) } else { next }
-    };
-    ranges.iter().fold(0, reach) == 1 << 64
+pub(crate) fn cover_all(ranges: Vec<FineRange>) -> bool {
+    tollgate_archive::first_uncovered(ranges).is_none()
 }
 
 #[cfg(test)]

@@ -113,7 +113,7 @@ async fn a_store_whose_export_is_ahead_of_its_streams_is_restored() {
 }
 
 #[tokio::test]
-async fn an_offline_audit_finds_a_sealed_file_that_is_damaged_in_one_store() {
+async fn an_offline_audit_finds_a_sealed_file_that_is_damaged_or_absent_in_one_store() {
     let mut cluster = TestCluster::start_as(spec(1)).await;
     let expiry = cluster.short_lived_mint(0, std::time::Duration::from_secs(2)).await.id().expiry();
     let settings = Settings { horizon_grace_s: 0, ..Settings::default() };
@@ -128,6 +128,10 @@ async fn an_offline_audit_finds_a_sealed_file_that_is_damaged_in_one_store() {
     let found = Command::new("find").arg(sealed).args(["-name", "*.parquet"]).output().unwrap().stdout;
     fs::write(String::from_utf8(found).unwrap().lines().next().unwrap(), [0; 500]).unwrap();
     assert_says(audit_offline(&cluster.local).unwrap_err(), "is damaged: epochs/000000/ids/");
+
+    // The longest span is the earliest.
+    fs::remove_file(tables(&cluster.local.archive_dir().join(names::ids(0))).pop().unwrap()).unwrap();
+    assert_says(audit_offline(&cluster.local).unwrap_err(), "no sealed file has");
 }
 
 #[tokio::test]

@@ -1,0 +1,57 @@
+//! Finding a sealed file that a store lacks. A shard seals its expiries in order, so any later file shows that an earlier one is due.
+
+use std::collections::HashMap;
+
+use tollgate_archive_rules::{ExpirySpan, names};
+use tollgate_payment::PaymentId;
+use tollgate_topology::FineRange;
+
+use crate::{Archive, Result, verify::sealed_at};
+
+/// The lowest place among all IDs that lies in none of the ranges.
+pub fn first_uncovered(mut ranges: Vec<FineRange>) -> Option<u64> {
+    ranges.sort_unstable();
+    ranges.iter().try_fold(0, |next, it| if it.first <= next { Some(next.max(it.last.checked_add(1)?)) } else { Some(next) })
+}
+
+impl Archive {
+    /// For each epoch whose sealed files have a gap, an ID that stands for the first. It holds one epoch's names in memory.
+    pub async fn sealed_gaps(&self) -> Result<Vec<PaymentId>> {
+        let (mut gaps, mut taken_over_at) = (Vec::new(), None);
+        for epoch in &self.lineage {
+            let mut folders = HashMap::<String, Vec<FineRange>>::new();
+            let note = |name: String, _| {
+                if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
+                    folders.entry(folder.into()).or_default().push(range);
+                }
+            };
+            self.store.visit(&names::ids(epoch.number), note).await?;
+            let (place, expiry) = self.pass_covered(epoch.number, epoch.ids_from(), &mut folders);
+            let is_due = match taken_over_at {
+                Some(end) => expiry < end,
+                None => folders.values().flatten().any(|it| (it.first..=it.last).contains(&place)),
+            };
+            // The file may have been written during the listing.
+            if is_due && self.coverage_of(&sealed_at(place, expiry)).await?.is_none() {
+                gaps.push(sealed_at(place, expiry));
+            }
+            taken_over_at = Some(epoch.ids_from().min(taken_over_at.unwrap_or(u32::MAX)));
+        }
+        Ok(gaps)
+    }
+
+    /// Returns the first place and expiry that are not covered, and leaves only the folders that end later.
+    fn pass_covered(&self, epoch: u32, mut expiry: u32, folders: &mut HashMap<String, Vec<FineRange>>) -> (u64, u32) {
+        loop {
+            let spans = ExpirySpan::containing(expiry, self.manifest.period_seconds);
+            let spans = spans.map(|it| (names::sealed_folder(epoch, it), it.start.saturating_add(it.seconds)));
+            let present = Vec::from_iter(spans.filter(|(folder, _)| folders.contains_key(folder)));
+            if let Some(place) = first_uncovered(present.iter().flat_map(|(it, _)| &folders[it]).copied().collect()) {
+                return (place, expiry);
+            }
+            // The shortest span comes first.
+            expiry = present[0].1;
+            present.iter().filter(|(_, end)| *end == expiry).for_each(|(folder, _)| _ = folders.remove(folder));
+        }
+    }
+}
