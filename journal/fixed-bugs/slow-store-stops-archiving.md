@@ -14,4 +14,4 @@ A node may write only for 25 s after the panel has seen its probe, and the panel
 
 ## The fix
 
-Both times grow with the time that the node itself took to leave the probe.
+Both times grow with the time that the node itself took to leave the probe. So does the 8 s in which `node rebuild` reads the stores' notes, which another tester (a model) had exceeded with 1.5 s a call.

@@ -15,6 +15,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// One admin's request must have time for this, and for silent witnesses and nodes.
 const VISIT_WITHIN: Duration = Duration::from_secs(8);
+/// A store that is known to be slow gets up to this.
+const LONGEST_VISIT: Duration = Duration::from_secs(20);
 
 /// What a visit to all of this node's stores has found.
 #[derive(Default)]
@@ -57,7 +59,8 @@ impl Archiver {
     fn visit(&self, stores: Vec<usize>, errand: Errand) -> impl Future<Output = Visit> + use<> {
         let archive = self.archive.clone();
         let task = self.spawn(async move {
-            let visits = stores.iter().map(|&it| timeout(VISIT_WITHIN, visit(&archive, it, &errand)));
+            let patience = |store| (VISIT_WITHIN + 2 * archive.lease.slowness(store)).min(LONGEST_VISIT);
+            let visits = stores.iter().map(|&it| timeout(patience(it), visit(&archive, it, &errand)));
             let (mut read, mut silent, mut answered) = (Vec::new(), Vec::new(), Vec::new());
             for (&number, outcome) in stores.iter().zip(join_all(visits).await) {
                 let location = &archive.locations[number];
