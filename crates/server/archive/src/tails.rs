@@ -15,6 +15,8 @@ use tollgate_topology::{IdRange, LogHash, Membership, Position, ReplicaId};
 use crate::{Error, Result, Store, frame};
 
 const TAILS: &str = "tails";
+/// An empty file at the top of a follower's directory, which an empty mount point lacks.
+const FOLLOWED: &str = "follower";
 /// Enough to open a connection to another region, and to write a small file.
 const SECOND_WRITE_AFTER: Duration = Duration::from_secs(1);
 /// A larger file gets that much more time for each so many bytes, so that second writes do not fill a slow link.
@@ -70,6 +72,22 @@ impl Tails {
         let name = format!("{}/{time:020}-{}", self.files(), hash_of(&bytes));
         // Writing it again mends a damaged file.
         self.replace(&name, bytes.into()).await
+    }
+
+    /// Call it before [`Self::write_while_mounted`].
+    pub async fn note_mounted(store: &Store) -> Result<()> {
+        if store.is_directory() { store.create(FOLLOWED, Bytes::new()).await.map(drop) } else { Ok(()) }
+    }
+
+    /// Like [`Self::write`], but it fails if the file may have gone to the mount point of a directory that was unmounted.
+    pub async fn write_while_mounted(&self, tails: &[Tail], time: u64) -> Result<()> {
+        let check = async || match !self.store.is_directory() || self.store.stamp(FOLLOWED).await?.is_some() {
+            true => Ok(()),
+            false => Err(Error::unwritable("its directory is no longer mounted")),
+        };
+        check().await?;
+        self.write(tails, time).await?;
+        check().await
     }
 
     /// The write may take effect twice, or late.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::process::Child;
 use tollgate_archive::Tails;
 use tollgate_client::PaymentState;
@@ -192,4 +193,19 @@ async fn a_follower_that_has_missed_a_split_needs_no_archive() {
         },
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_follower_leaves_no_payment_in_the_mount_point_of_its_unmounted_directory() {
+    let cluster = unarchived(1).await;
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &cluster.coins(1).await).await;
+    let [store, empty] = ["standby", "empty"].map(|it| cluster.local.dir().join(it));
+    fs::create_dir(&empty).unwrap();
+    let swap = || renameat_with(CWD, &store, CWD, &empty, RenameFlags::EXCHANGE).unwrap();
+    swap();
+    let coins = cluster.coins(8).await;
+    wait_until_logged(&cluster, "no longer mounted").await;
+    swap();
+    wait_until_stored(&cluster, 0, &coins).await;
 }

@@ -135,7 +135,7 @@ impl Copier {
         self.unfinished.push_back(Write { number, began: Instant::now(), before: self.handed_over.clone() });
         let to = Tails::of(self.store.clone(), ledger, batch.epoch);
         self.writes.spawn(async move {
-            while let Err(error) = to.write(&batch.tails, batch.latest).await {
+            while let Err(error) = to.write_while_mounted(&batch.tails, batch.latest).await {
                 tracing::warn!("cannot write to the store, and will try again: {error}");
                 sleep(RETRY_AFTER).await;
             }

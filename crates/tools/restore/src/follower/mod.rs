@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use tollgate_archive::Store;
+use tollgate_archive::{Store, Tails};
 use tollgate_client::Endpoint;
 use tollgate_client::feed::{FeedCursor, FeedError};
 use tollgate_export::show_time;
@@ -70,8 +70,9 @@ struct Lag {
 }
 
 impl Follower {
-    /// It outlasts any outage of the cluster or the store, and ends only if the feed refuses it.
+    /// It outlasts any outage of the cluster or the store, and ends only if the feed refuses it. A directory must work at the start.
     pub async fn run(&self, endpoints: Vec<Endpoint>) -> Result<Infallible> {
+        Tails::note_mounted(&self.store).await?;
         let stored = watch::Sender::new(FeedCursor::default());
         let following = Following {
             follower: self,
