@@ -15,6 +15,7 @@ mod recovery_owner;
 mod stores;
 mod under_load;
 mod wallets;
+mod whole_life;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
