@@ -281,7 +281,9 @@ async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::
         );
     }
     let unsealed = archive.sealed_gaps().await?;
-    gaps.extend(unsealed.iter().map(|it| format!("no sealed file has the IDs from {:08x} on that expire at {}", it.prefix(), it.expiry().0)));
+    gaps.extend(unsealed.iter().map(|it| {
+        format!("no sealed file has the IDs from {:08x} on that expire at {}", it.prefix(), it.expiry().0)
+    }));
     Ok(gaps)
 }
 

@@ -11,7 +11,9 @@ use crate::{Archive, Result, verify::sealed_at};
 /// The lowest place among all IDs that lies in none of the ranges.
 pub fn first_uncovered(mut ranges: Vec<FineRange>) -> Option<u64> {
     ranges.sort_unstable();
-    ranges.iter().try_fold(0, |next, it| if it.first <= next { Some(next.max(it.last.checked_add(1)?)) } else { Some(next) })
+    ranges.iter().try_fold(0, |next, it| {
+        if it.first <= next { Some(next.max(it.last.checked_add(1)?)) } else { Some(next) }
+    })
 }
 
 impl Archive {
@@ -41,17 +43,28 @@ impl Archive {
     }
 
     /// Returns the first place and expiry that are not covered, and leaves only the folders that end later.
-    fn pass_covered(&self, epoch: u32, mut expiry: u32, folders: &mut HashMap<String, Vec<FineRange>>) -> (u64, u32) {
+    fn pass_covered(
+        &self,
+        epoch: u32,
+        mut expiry: u32,
+        folders: &mut HashMap<String, Vec<FineRange>>,
+    ) -> (u64, u32) {
         loop {
             let spans = ExpirySpan::containing(expiry, self.manifest.period_seconds);
-            let spans = spans.map(|it| (names::sealed_folder(epoch, it), it.start.saturating_add(it.seconds)));
+            let spans =
+                spans.map(|it| (names::sealed_folder(epoch, it), it.start.saturating_add(it.seconds)));
             let present = Vec::from_iter(spans.filter(|(folder, _)| folders.contains_key(folder)));
-            if let Some(place) = first_uncovered(present.iter().flat_map(|(it, _)| &folders[it]).copied().collect()) {
+            if let Some(place) =
+                first_uncovered(present.iter().flat_map(|(it, _)| &folders[it]).copied().collect())
+            {
                 return (place, expiry);
             }
             // The shortest span comes first.
             expiry = present[0].1;
-            present.iter().filter(|(_, end)| *end == expiry).for_each(|(folder, _)| _ = folders.remove(folder));
+            present
+                .iter()
+                .filter(|(_, end)| *end == expiry)
+                .for_each(|(folder, _)| _ = folders.remove(folder));
         }
     }
 }
