@@ -14,4 +14,4 @@ It read only the sealed files that were listed. And a new shard writes once any 
 
 ## The fix
 
-It checks that the sealed files of every epoch leave no gap, and reports a split as missing only if it stays so. A restore still [goes on past such a gap](restore-relies-on-zeroed-files.md).
+It checks that the sealed files of every epoch leave no gap, and reports a split as missing only if it stays so. A restore [fills such a gap of its epoch from the streams](restore-relies-on-zeroed-files.md).

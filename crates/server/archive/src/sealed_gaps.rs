@@ -8,6 +8,9 @@ use tollgate_topology::FineRange;
 
 use crate::{Archive, Result, verify::sealed_at};
 
+/// The ranges of the files in each folder.
+type Folders = HashMap<String, Vec<FineRange>>;
+
 /// The lowest place among all IDs that lies in none of the ranges.
 pub fn first_uncovered(mut ranges: Vec<FineRange>) -> Option<u64> {
     ranges.sort_unstable();
@@ -21,13 +24,8 @@ impl Archive {
     pub async fn sealed_gaps(&self) -> Result<Vec<PaymentId>> {
         let (mut gaps, mut taken_over_at) = (Vec::new(), None);
         for epoch in &self.lineage {
-            let mut folders = HashMap::<String, Vec<FineRange>>::new();
-            let note = |name: String, _| {
-                if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
-                    folders.entry(folder.into()).or_default().push(range);
-                }
-            };
-            self.store.visit(&names::ids(epoch.number), note).await?;
+            let mut folders = Folders::new();
+            self.list_all_sealed(epoch.number, &mut folders).await?;
             let (place, expiry) = self.pass_covered(epoch.number, epoch.ids_from(), &mut folders);
             let is_due = match taken_over_at {
                 Some(end) => expiry < end,
@@ -42,12 +40,35 @@ impl Archive {
         Ok(gaps)
     }
 
+    /// The first expiry at which the sealed files of these stores together leave out some IDs, in their epoch.
+    pub async fn first_unsealed(stores: &[Self]) -> Result<u32> {
+        let (epoch, mut folders) = (stores[0].epoch(), Folders::new());
+        for store in stores {
+            store.list_all_sealed(epoch.number, &mut folders).await?;
+        }
+        Ok(stores[0].pass_covered(epoch.number, epoch.ids_from(), &mut folders).1)
+    }
+
+    /// Whether an operator has said here that the files which no store has are lost for good.
+    pub async fn is_loss_accepted(&self) -> Result<bool> {
+        Ok(self.store.get(names::ACCEPT_LOSS).await?.is_some())
+    }
+
+    async fn list_all_sealed(&self, epoch: u32, folders: &mut Folders) -> Result<()> {
+            let note = |name: String, _| {
+                if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
+                    folders.entry(folder.into()).or_default().push(range);
+                }
+            };
+            self.store.visit(&names::ids(epoch), note).await
+    }
+
     /// Returns the first place and expiry that are not covered, and leaves only the folders that end later.
     fn pass_covered(
         &self,
         epoch: u32,
         mut expiry: u32,
-        folders: &mut HashMap<String, Vec<FineRange>>,
+        folders: &mut Folders,
     ) -> (u64, u32) {
         loop {
             let spans = ExpirySpan::containing(expiry, self.manifest.period_seconds);

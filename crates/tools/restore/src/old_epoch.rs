@@ -169,6 +169,7 @@ impl OldEpoch {
     }
 
     /// The highest expiry, at or below `cut`, below which every ID is sealed. A shard seals without gaps, so halving finds it.
+    /// It then goes back before any file that is lost, unless the operator has accepted that loss.
     pub(crate) async fn sealed_below(&self, cut: u64) -> Result<u32> {
         let period = self.period_seconds();
         let (mut low, mut high) =
@@ -179,7 +180,10 @@ impl OldEpoch {
                 try_join_all(self.archives.iter().map(|it| it.sealed_ranges_at(middle * period - 1)));
             (low, high) = if cover_all(ranges.await?.concat()) { (middle, high) } else { (low, middle - 1) };
         }
-        self.before_damage(low * period).await
+        if !try_join_all(self.archives.iter().map(Archive::is_loss_accepted)).await?.contains(&false) {
+            return Ok(low * period);
+        }
+        self.before_damage(Archive::first_unsealed(&self.archives).await?.min(low * period)).await
     }
 
     /// Lowers `sealed_below` past the last sealed files, for as long as they are damaged. The new epoch takes their IDs from the streams.

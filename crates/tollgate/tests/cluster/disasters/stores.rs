@@ -147,15 +147,26 @@ async fn the_stores_that_a_restore_has_left_behind_found_no_second_cluster() {
 
 #[tokio::test]
 async fn a_restore_takes_the_ids_from_the_streams_if_the_sealed_files_are_zeroed() {
+    restore_after(|sealed, _| fs::write(sealed, [0; 500]).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_restore_takes_the_ids_from_the_streams_if_an_early_sealed_file_is_lost() {
+    let plan = restore_after(|sealed, is_earliest| _ = is_earliest.then(|| fs::remove_file(sealed).unwrap())).await;
+    assert_eq!(plan.json["ids_from"], 0);
+}
+
+async fn restore_after(spoil: fn(&Path, bool)) -> Plan {
     let mut old = TestCluster::start_as(spec(1)).await;
     let mint = old.short_lived_mint(0, std::time::Duration::from_secs(2)).await;
     old.move_horizons_past(mint.id().expiry()).await;
     wait_until_archived(&old.local.archive_dirs()).await;
     old.local.kill_all();
     for file in old.local.archive_dirs().iter().flat_map(|it| tables(&it.join(names::ids(0)))) {
-        fs::write(file, [0; 500]).unwrap();
+        spoil(&file, file.parent().unwrap().ends_with("0000000000"));
     }
-    let local = Plan::make(old.local.dir(), "--retire").found(spec(1), &[]).unwrap();
-    let new = start(local, &old.issuer, &old.alice).await;
+    let plan = Plan::make(old.local.dir(), "--retire");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(new.via(0).status(mint.id()).await.unwrap(), tollgate_client::PaymentState::Accepted);
+    plan
 }
