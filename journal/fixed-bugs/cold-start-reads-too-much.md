@@ -14,4 +14,4 @@ An independent tester of the core (a model) cut the power of a cluster with 192 
 
 ## The fix
 
-A node reads each store once for all its shards that are waiting. It reads up to 32 small segments at once, and dates only every eighth of a long run. A late shard's wait still grows with its absence.
+A node reads each store once for all its shards that are waiting. It reads up to 32 small segments at once, and dates only every eighth of a long run. With 192 shards the stop was 16.8 s, and is 12.9 s, in single runs on very crowded cores. [A late shard's wait](../open-bugs/late-shard-reads-its-absence.md) still grows with its absence.

@@ -55,21 +55,16 @@ impl Archive {
     }
 
     async fn list_all_sealed(&self, epoch: u32, folders: &mut Folders) -> Result<()> {
-            let note = |name: String, _| {
-                if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
-                    folders.entry(folder.into()).or_default().push(range);
-                }
-            };
-            self.store.visit(&names::ids(epoch), note).await
+        let note = |name: String, _| {
+            if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
+                folders.entry(folder.into()).or_default().push(range);
+            }
+        };
+        self.store.visit(&names::ids(epoch), note).await
     }
 
     /// Returns the first place and expiry that are not covered, and leaves only the folders that end later.
-    fn pass_covered(
-        &self,
-        epoch: u32,
-        mut expiry: u32,
-        folders: &mut Folders,
-    ) -> (u64, u32) {
+    fn pass_covered(&self, epoch: u32, mut expiry: u32, folders: &mut Folders) -> (u64, u32) {
         loop {
             let spans = ExpirySpan::containing(expiry, self.manifest.period_seconds);
             let spans =

@@ -209,3 +209,32 @@ async fn full_stores_are_read_for_a_start_and_for_old_statuses() {
     fs::remove_file(full).unwrap();
     cluster.wait_until_archived().await;
 }
+
+#[tokio::test]
+async fn a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepted_meanwhile() {
+    let mut cluster = TestCluster::start_as(tollgate_local::Spec { replicas: 1, ..spec(&[]) }).await;
+    let (late, early): (Vec<_>, Vec<_>) =
+        cluster.shards().await.into_iter().partition(|it| it.voters == [tollgate_topology::NodeId(3)]);
+    let coin = cluster.coin_on(&late[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.local.cut_power();
+    cluster.local.processes().filter(|it| it.name != "node-3").for_each(|it| it.start().unwrap());
+    for _ in 0..100 {
+        let outputs = Vec::from_iter((0..200).map(|_| to(&new_key(), 1)));
+        let mint = cluster.sign(&with_home(&early[0], tollgate_payment::Draft::mint(0, outputs)));
+        cluster.via(0).submit(&mint).await.unwrap();
+    }
+    for node in 0..2 {
+        let is_empty = async || (cluster.admin(node).stats().await.ok()?.spool_records == 0).then_some(());
+        eventually("empty spools", is_empty).await;
+    }
+
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&[coin]).await;
+    let metrics = eventually("the metrics", async || cluster.admin(2).metrics().await.ok()).await;
+    let read = metrics.lines().find_map(|it| it.strip_prefix("tollgate_archive_bytes_total{kind=\"read\"} "));
+    let (read, owners) = (read.unwrap().parse::<f64>().unwrap(), f64::from(100 * 200 * 32));
+    tollgate_known_bug::known_bug("late-shard-reads-its-absence", "it has read them all", || {
+        assert!(read < owners, "it has read them all")
+    });
+}

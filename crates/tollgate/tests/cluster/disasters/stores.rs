@@ -152,7 +152,8 @@ async fn a_restore_takes_the_ids_from_the_streams_if_the_sealed_files_are_zeroed
 
 #[tokio::test]
 async fn a_restore_takes_the_ids_from_the_streams_if_an_early_sealed_file_is_lost() {
-    let plan = restore_after(|sealed, is_earliest| _ = is_earliest.then(|| fs::remove_file(sealed).unwrap())).await;
+    let plan =
+        restore_after(|sealed, is_earliest| _ = is_earliest.then(|| fs::remove_file(sealed).unwrap())).await;
     assert_eq!(plan.json["ids_from"], 0);
 }
 
