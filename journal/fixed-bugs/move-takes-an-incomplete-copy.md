@@ -16,7 +16,7 @@ The command compared only names, and nothing at all if an original stayed. It to
 
 ## The fix
 
-It always compares, by name and size, and reads a copy whose size differs. Unless an original stays, it needs every old store, or `--give-up-old-stores`.
+It always compares, by name and size, and reads a copy whose size differs. Unless an original stays, it needs a store that the nodes last used, or `--give-up-old-stores`. We first asked for every old path, which a tester (a model) showed to refuse a sound move if the nodes mount the stores elsewhere.
 
 New stores are used only once the whole panel has them, and a node now writes only while one of the panel sees its store. So old and new stores are in use together for one lease of 25 s at most. That rule has no test of its own.
 If the operator gives up stores that cut-off nodes still use, the new ones stay unused or show a gap, and the files must be copied over.

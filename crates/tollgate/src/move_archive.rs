@@ -90,17 +90,10 @@ impl Args {
             count <= new.len() || self.give_up_old_stores,
             "the archive has {count} stores. Name them all, also those that stay. To go on with fewer, add --give-up-old-stores"
         );
-        // While an original stays, a node that has missed the move writes everything to that one too.
-        let keeps_an_original = try_join_all(new.iter().map(MovingStore::is_original)).await?.contains(&true);
-        let mut old = LeftStores::new();
+        let (mut old, mut absent) = (LeftStores::new(), None);
         'addresses: for address in BTreeSet::from_iter(lists.concat()) {
             let Some(store) = self.unless_given_up(open(&address).await)?.flatten() else {
-                ensure!(
-                    keeps_an_original || self.give_up_old_stores,
-                    "the old stores must be told of the move, but there is no archive at {}. Run this command where that \
-                     store is mounted. {OR_GIVE_UP}",
-                    address.name
-                );
+                absent = Some(address.name.clone());
                 println!(
                     "No archive was found at {}. If another machine has one there, repeat this command on it.",
                     address.name
@@ -118,6 +111,13 @@ impl Args {
                 address.name
             );
             old.push((address.name, store));
+        }
+        if let Some(name) = absent.filter(|_| !self.give_up_old_stores) {
+            ensure!(
+                reaches_the_nodes(&old, new).await?,
+                "the old stores must be told of the move, but there is no archive at {name}. Run this command where that \
+                 store is mounted. {OR_GIVE_UP}"
+            );
         }
         Ok(old)
     }
@@ -146,6 +146,17 @@ impl Args {
             Err(error) => bail!("the old stores must be told of the move: {error:#}. {OR_GIVE_UP}"),
         }
     }
+}
+
+/// Whether a store that the nodes last used stays or is left, wherever they mount it. They write to all, so one is enough.
+async fn reaches_the_nodes(old: &LeftStores, new: &[MovingStore]) -> Result<bool> {
+    let last_used = try_join_all(new.iter().map(MovingStore::last_addresses)).await?;
+    for (_, store) in old {
+        if store.is_left() || last_used.contains(&store.last_addresses().await?) {
+            return Ok(true);
+        }
+    }
+    Ok(try_join_all(new.iter().map(MovingStore::is_original)).await?.contains(&true))
 }
 
 /// `None` if there is no archive at that address.

@@ -85,6 +85,10 @@ impl MovingStore {
         Ok(self.moved_to.is_none() && crate::originals::is_original(&self.store).await?)
     }
 
+    pub fn is_left(&self) -> bool {
+        self.moved_to.is_some()
+    }
+
     /// Where the archive was last, as far as this store knows.
     pub async fn last_addresses(&self) -> Result<Vec<StoreAddress>> {
         if let Some(moved_to) = &self.moved_to {

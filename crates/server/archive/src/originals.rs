@@ -41,15 +41,17 @@ impl Archive {
     }
 
     /// Gives this archive's files of its epochs to a store in which they are damaged, and returns their names. Such a store cannot
-    /// be opened, so no comparison would repair it.
-    pub async fn mend_epochs_of(&self, store: &Store) -> Result<Vec<String>> {
+    /// be opened, so no comparison would repair it. A file that is absent is given only to a known store, and never to an old copy.
+    pub async fn mend_epochs_of(&self, store: &Store, known_identity: Option<&str>) -> Result<Vec<String>> {
         let (ledger, mut mended) = (self.ledger(), Vec::new());
         read_manifest(store, Some(ledger)).await?;
         for epoch in &self.lineage {
             let name = names::epoch(epoch.number);
-            if let Err(Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. }) =
-                read_json::<Epoch>(store, &name, Some(ledger)).await
-            {
+            let is_spoilt = match read_json::<Epoch>(store, &name, Some(ledger)).await {
+                Err(Error::Missing { .. }) => known_identity == Some(&identity(store).await?),
+                read => read.is_err_and(|error| !error.is_transient()),
+            };
+            if is_spoilt {
                 let (file, _) = self.checked_file(&name).await?.ok_or_else(|| Error::missing(&name))?;
                 store.replace(&name, file).await?;
                 mended.push(name);

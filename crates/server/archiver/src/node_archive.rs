@@ -135,7 +135,12 @@ impl NodeArchive {
             {
                 let store = self.store(number).await?;
                 // Each takes the other kind of file as proof that the store is this ledger's.
-                self.health.note_restored(archive.mend_epochs_of(&store).await.unwrap_or_default());
+                self.health.note_restored(
+                    archive
+                        .mend_epochs_of(&store, self.known.identity(number).as_deref())
+                        .await
+                        .unwrap_or_default(),
+                );
                 let has_mended = archive.mend_manifest_of(&store).await?;
                 self.health.note_restored(has_mended.then(|| names::MANIFEST.into()));
                 break;

@@ -74,7 +74,10 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
             health.note_store_failure(number, locations.get(number), &error);
             if matches!(
                 &error,
-                Error::Damaged { .. } | Error::OtherLedger { .. } | Error::OtherVersion { .. }
+                Error::Missing { .. }
+                    | Error::Damaged { .. }
+                    | Error::OtherLedger { .. }
+                    | Error::OtherVersion { .. }
             ) {
                 // If this fails, the alarm stands.
                 _ = timeout(PROBE_WITHIN, archiver.archive.mend_for_opening(number)).await;

@@ -261,7 +261,7 @@ async fn a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_m
 
     stores.iter().for_each(|store| fs::rename(store, store.with_extension("away")).unwrap());
     assert!(refusal_of(tollgate(&cluster, MOVE)).contains("must be told of the move"));
-    stores.iter().for_each(|store| fs::rename(store.with_extension("away"), store).unwrap());
+    fs::rename(stores[0].with_extension("away"), &stores[0]).unwrap();
     assert!(tollgate(&cluster, MOVE).output().unwrap().status.success());
 }
 
@@ -281,6 +281,13 @@ async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_wi
     cluster.coins(6).await;
     cluster.wait_until_archived().await;
     assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.kill_all();
+    fs::remove_file(&file).unwrap();
+    cluster.local.start().await.unwrap();
+    eventually("the lost file to be back", async || (fs::read_to_string(&file).ok()? == sound).then_some(()))
+        .await;
 }
 
 /// Hard links keep inodes and times, as a clone of a file server does.

@@ -158,7 +158,8 @@ async fn a_restore_takes_the_ids_from_the_streams_if_an_early_sealed_file_is_los
 }
 
 async fn restore_after(spoil: fn(&Path, bool)) -> Plan {
-    let mut old = TestCluster::start_as(spec(1)).await;
+    // A shard's first seal syncs about a hundred files.
+    let mut old = TestCluster::start_with_shards(1, spec(1)).await;
     let mint = old.short_lived_mint(0, std::time::Duration::from_secs(2)).await;
     old.move_horizons_past(mint.id().expiry()).await;
     wait_until_archived(&old.local.archive_dirs()).await;

@@ -46,10 +46,17 @@ async fn each_store_alone_restores_every_ack_all_through_a_ledgers_life() {
 }
 
 async fn live() {
-    let cluster = TestCluster::start_as(spec(3)).await;
+    let cluster = TestCluster::start_with_shards(2, spec(3)).await;
     let (stores, coins) = (cluster.local.archive_dirs(), cluster.coins(CHAINS).await);
     let expected = Expected { acked: Vec::new(), money: 10 * CHAINS as u128, issuer: cluster.issuer.clone() };
-    let mut life = Life { cluster, stores, coins, expected, spec: spec(1), drills: JoinSet::new() };
+    let mut life = Life {
+        cluster,
+        stores,
+        coins,
+        expected,
+        spec: Spec { shards: Some(2), ..spec(1) },
+        drills: JoinSet::new(),
+    };
 
     life.step("upgrade", Life::upgrade).await;
     life.step("rotate", Life::rotate).await;
