@@ -129,8 +129,9 @@ async fn an_offline_audit_finds_a_sealed_file_that_is_damaged_or_absent_in_one_s
     fs::write(String::from_utf8(found).unwrap().lines().next().unwrap(), [0; 500]).unwrap();
     assert_says(audit_offline(&cluster.local).unwrap_err(), "is damaged: epochs/000000/ids/");
 
-    // The longest span is the earliest.
-    fs::remove_file(tables(&cluster.local.archive_dir().join(names::ids(0))).pop().unwrap()).unwrap();
+    // The longest span is the earliest. After a split, its files may overlap.
+    let earliest = tables(&cluster.local.archive_dir().join(names::ids(0))).pop().unwrap();
+    fs::remove_dir_all(earliest.parent().unwrap()).unwrap();
     assert_says(audit_offline(&cluster.local).unwrap_err(), "no sealed file has");
 }
 
