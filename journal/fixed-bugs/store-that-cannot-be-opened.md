@@ -14,4 +14,4 @@ Nodes repaired only stores that they had opened, and opening reads the file of e
 
 ## The fix
 
-A node that cannot open a store gives it those files from one that it believes, as it does with `archive.json`. Damage counts as an outage at any start but a cluster's first.
+A node that cannot open a store gives it those files from one that it believes, as it does with `archive.json`. Damage counts as an outage at a start.

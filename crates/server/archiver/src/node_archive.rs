@@ -69,12 +69,11 @@ impl NodeArchive {
             async move { (location, timeout(FIRST_LOOK, look).await) }
         });
         let looks = join_all(looks).await;
-        let may_be_unmounted = !is_founding || looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
+        let may_be_outage = !is_founding || looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
         for (location, look) in looks {
             if let Ok(Ok(Err(error))) = look
                 && !error.is_transient()
-                && !(may_be_unmounted && matches!(error, Error::Missing { .. }))
-                && (is_founding || !matches!(error, Error::Damaged { .. }))
+                && !(may_be_outage && matches!(error, Error::Missing { .. } | Error::Damaged { .. }))
             {
                 bail!(
                     "cannot use the archive at {location}: {error}. Every node needs the one archive that \

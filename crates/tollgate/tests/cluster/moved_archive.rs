@@ -269,12 +269,6 @@ async fn a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_m
 async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_with_an_empty_disk() {
     let mut cluster = cluster_that_knows_its_stores().await;
     cluster.coins(6).await;
-    for data_dir in cluster.local.nodes().iter().map(|it| tollgate_node::DataDir(it.data_dir())) {
-        eventually("the end of the first start", async || {
-            (data_dir.load().ok()??.view.version > 0).then_some(())
-        })
-        .await;
-    }
     cluster.local.kill_all();
     let file = cluster.local.archive_dir().join(names::epoch(0));
     let sound = fs::read_to_string(&file).unwrap();
