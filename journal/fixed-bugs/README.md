@@ -83,6 +83,7 @@
 - [Five tests could fail by chance](flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [A follower whose directory was unmounted wrote to the mount point, with no alarm](follower-fills-a-mount-point.md)
 - [A follower began by the clock, and stored nothing after a stop or in an outage](follower-starts-by-the-clock.md)
 - [A silent connection, or a long `--keep`, stopped the follower](follower-waits-for-its-store.md)
 - [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
@@ -177,11 +178,13 @@
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [Under load, a sound replacement store was called a fork](new-store-is-called-a-fork.md)
+- [A replacement store passed its comparison with segments missing](new-store-passes-with-files-missing.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
+- [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
 - [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)

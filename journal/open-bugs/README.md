@@ -16,6 +16,7 @@
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
 - [A snapshot can replace a replica whose history parted within one term](fork-within-a-term.md)
+- [After a power cut, a shard that comes back late first reads all that was archived meanwhile](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
