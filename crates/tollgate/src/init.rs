@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
+use tollgate_archive::{Archive, ArchiveLimits};
 use tollgate_directory::{Genesis, machine_of};
 use tollgate_payment::{Address, Appointment, Issuer, Ledger, LedgerId, PublicKey, Rotation, SecretKey};
 use tollgate_pki::write_private;
@@ -93,6 +94,8 @@ pub fn run(args: Args) -> Result<()> {
     cluster.stores.iter().try_for_each(|store| block_on(store.found(&cluster.genesis)))?;
 
     let explanation = cluster.explain(out)?;
+    let (stores, first_rotation) =
+        (std::mem::take(&mut cluster.stores), cluster.genesis.first_rotation.clone());
     cluster.write(out)?;
     if let Some(seed) = recovery_seed {
         write_private(&out.join(RECOVERY_KEY), &format!("{}\n", hex::encode(seed)))?;
@@ -108,6 +111,19 @@ pub fn run(args: Args) -> Result<()> {
             "\nMove {} off this machine now, and keep copies. Only it can replace a stolen issuer.key.",
             key.display()
         );
+    }
+    // This comes last, since a repeat would have other keys. Without it, an early restore would not know the recovery owner.
+    let Some(rotation) = first_rotation else { return Ok(()) };
+    for store in stores {
+        let write = async {
+            Ok(Archive::open(store.store()?, id, 0, ArchiveLimits::default())
+                .await?
+                .store_rotation(&rotation)
+                .await?)
+        };
+        block_on(write).with_context(|| {
+            format!("the cluster is formed, but {store} lacks its recovery owner until the nodes have run")
+        })?;
     }
     Ok(())
 }

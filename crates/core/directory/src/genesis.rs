@@ -190,7 +190,7 @@ impl Genesis {
                     .flat_map(|it| it.rotations.clone())
                     .chain(self.first_rotation.clone())
                     .collect(),
-                // The nodes have yet to archive it.
+                // The nodes make sure that it is archived.
                 is_unfinished: self.first_rotation.is_some(),
             },
             format: ClusterFormat::at(self.format),
