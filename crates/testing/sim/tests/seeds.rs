@@ -145,7 +145,11 @@ fn a_seed_replays_exactly() {
 fn seeds_that_once_failed_keep_the_promises() {
     for (like, symptom) in [(70036199, "clients wait"), (70042868, "there has been no Move")] {
         let run = |seed: u64| run_all(seed..seed + 1, 1, |seed| Scenario::StormLike(like).run(seed)).failures;
-        let failure = (0..400).flat_map(run).find(|it| it.to_string().contains(symptom));
+        let mut failures = (0..400).flat_map(run).inspect(|it| {
+            let delays = ["clients wait", "there has been no", "has not caught up", "with both majorities"];
+            assert!(delays.iter().any(|delay| it.what.contains(delay)), "this is more than a delay: {it}");
+        });
+        let failure = failures.find(|it| it.what.contains(symptom));
         known_bug("seeds-that-fail", symptom, || assert_eq!(failure, None));
     }
 }

@@ -125,6 +125,7 @@ async fn neither_a_node_that_missed_its_removal_nor_a_restore_speaks_to_a_witnes
     cluster.local.add_witness(None).unwrap();
     cluster.local.start().await.unwrap();
     cluster.local.node_mut(2).kill();
+    eventually("a directory without that node", async || cluster.admin(0).status().await.ok()).await;
     let removal = cluster.local.command().args(["witness", "remove", "witness-1"]).output().unwrap();
     assert!(removal.status.success(), "{removal:?}");
     cluster.local.cut_power();
