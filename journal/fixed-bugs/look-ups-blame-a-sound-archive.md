@@ -15,6 +15,7 @@ The search for a record went once to the leader alone, and every failure was giv
 ## The fix
 
 The followers are asked in turn after a silent leader, and if none can say, the answer is `no_majority`. A read gets the time of 16 of the stores' recent calls, up to 30 s, and raises `archive_unusable` if even that is too little.
+The test of slow stores runs on simulated time. On real processes it took a minute, and over 200 s in nine runs of ten on a swamped machine.
 Raising the limit for all was ruled out, since an archive that hangs should still be refused soon.
 
 The tester's script for slow stores had once run for over 400 s. It was waiting for uploads: an earlier fix had made a lease on the stores that slow ones could never renew.

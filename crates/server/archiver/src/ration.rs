@@ -161,6 +161,27 @@ mod tests {
         assert!(began.elapsed() <= 2 * READ_WITHIN, "{:?}", began.elapsed());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn slow_stores_delay_an_old_status_and_do_not_refuse_it() {
+        use tollgate_archive::{Archive, ArchiveManifest, Lookup, Mirrors, Store};
+        use tollgate_payment::{LedgerId, PaymentId};
+        use tollgate_topology::{IdRange, NodeId};
+
+        let (store, ledger) =
+            (Store::discarding().with_delay(Duration::from_millis(1400)), LedgerId([7; 16]));
+        Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
+            .await
+            .unwrap();
+        let stores = Arc::new(Mirrors::new(1));
+        let (mirror, timed) = (&stores.stores()[0], stores.clone());
+        mirror.set_opened(Archive::open(store, ledger, 0, Default::default()).await.unwrap());
+        mirror.confirm(stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+        let read = async || stores.lookup(&PaymentId([1; 32])).await.ok();
+        assert!(ReadRation::new(1).run((), read).await.is_none(), "a fixed limit is enough");
+        let ration = ReadRation::new(1).with_latency(move || timed.latency());
+        assert!(matches!(ration.run((), read).await, Some(Lookup::Unknown)));
+    }
+
     #[tokio::test]
     async fn a_read_does_not_wait_behind_the_backlog_of_another_party() {
         let (ration, begun) = (ReadRation::new(1), Cell::new(0));

@@ -57,14 +57,3 @@ async fn a_node_that_is_cut_from_a_leader_reads_its_payments_back() {
         found.unwrap();
     }
 }
-
-#[tokio::test]
-async fn slow_stores_delay_an_old_status_and_do_not_refuse_it() {
-    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..spec(&[]) }).await;
-    let mints = cluster.short_lived_mints(1).await;
-    cluster.local.node_mut(3).set("archive_delay_ms", 1_300);
-    cluster.local.node_mut(3).restart().unwrap();
-    let timeouts = Timeouts { deadline: 2 * PATIENCE, patience: PATIENCE };
-    let client = Client::in_order([cluster.endpoints[3].clone()], timeouts).unwrap();
-    assert!(client.is_accepted(mints[0].id()).await.unwrap());
-}
