@@ -16,6 +16,7 @@ Starts are ordered for each replica. No replica was left that had seen both, so 
 
 - A process exits if its groups have replaced its replicas in its absence, none is left that vouches for it, and an unknown start has held newer ones.
 - A link that stays busy for 5 s although another is preferred is closed. Its process dials again, so twins always come to hear of each other.
-- A superseded process leaves a note, and does not start again while another answers at its address. Under a supervisor that restarts every exit, the two took turns.
+- A superseded process leaves a note, and does not start again while the other answers. Under a supervisor that restarts every exit, the two took turns.
+  At first it called only its own address. A second tester (a model) moved the successor, so it now also asks other nodes where that is, which delays such a start by 5 s. The test is `nor_does_it_oust_a_successor_at_another_address`.
 
 We rejected having each peer order the starts as it first saw them: a peer that has restarted sees another order, and both would exit.

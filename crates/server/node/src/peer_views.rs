@@ -81,7 +81,7 @@ pub struct ViewAnswer {
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
     pub vouched_revocations: Option<Tally>,
-    view: Option<View>,
+    pub view: Option<View>,
     /// For an asker that searches: this node's own address, and those of the members that it knows to have moved.
     addresses: BTreeMap<NodeId, String>,
 }

@@ -2,18 +2,27 @@
 //!
 //! The later start wins, and some supervisors restart whatever exits. The two would then oust each other in turn.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::time::timeout;
+use borsh::BorshDeserialize;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tollgate_directory::{JoinInfo, NodeRecord};
 use tollgate_pki::Identity;
 use tollgate_process::exit_superseded;
 
-use crate::{config::NodeConfig, life::listen, peer_call::PeerCall};
+use crate::peer_call::{PeerCall, ViewQuery, Wanted};
+use crate::{config::NodeConfig, data_dir::DataDir, life::listen, peer_views::ViewAnswer};
 
 const NOTE: &str = "superseded";
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// By then a successor at another address has told the directory, and that has told every node.
+const ANNOUNCED_WITHIN: Duration = Duration::from_secs(5);
+const NODES_ASKED: usize = 9;
 
 pub fn exit(data_dir: &Path, evidence: &str) -> ! {
     // Without the note, the next start costs the other process its place, and nothing more.
@@ -21,16 +30,59 @@ pub fn exit(data_dir: &Path, evidence: &str) -> ! {
     exit_superseded(evidence)
 }
 
-/// Exits if the last process on this disk was superseded, and another answers at its address. Call it before listening there.
+/// Exits if the last process on this disk was superseded, and the other still answers. Call it before listening.
 pub async fn check(config: &NodeConfig, identity: &Identity) -> Result<()> {
-    let (note, address) = (config.data_dir.join(NOTE), config.peer_address());
+    let note = config.data_dir.join(NOTE);
     if !note.exists() {
         return Ok(());
     }
-    let (from, request) =
-        (listen("peer_listen", config.peer_listen()).await?.local_addr()?.ip(), PeerCall::Identify.encode());
-    if let Ok(Ok(_)) = timeout(ANSWER_WITHIN, tollgate_mesh::call(identity, from, &address, &request)).await {
-        exit_superseded(format_args!("it still answers at {address}"));
+    // Damaged data is left to the start itself.
+    if let Ok(Some(own)) = DataDir(config.data_dir.clone()).load() {
+        let from = listen("peer_listen", config.peer_listen()).await?.local_addr()?.ip();
+        let search = Search { identity, from, own };
+        search.exit_if_at(config.peer_address()).await;
+        sleep(ANNOUNCED_WITHIN).await;
+        join_all(search.announced_addresses().await.into_iter().map(|it| search.exit_if_at(it))).await;
     }
     std::fs::remove_file(&note).with_context(|| format!("cannot delete {}", note.display()))
+}
+
+struct Search<'a> {
+    identity: &'a Identity,
+    from: IpAddr,
+    own: JoinInfo,
+}
+
+impl Search<'_> {
+    async fn call<T: BorshDeserialize>(&self, address: &str, request: &[u8]) -> Option<T> {
+        let call = tollgate_mesh::call(self.identity, self.from, address, request);
+        borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
+    }
+
+    async fn exit_if_at(&self, address: String) {
+        if self.call(&address, &PeerCall::Identify.encode()).await == Some(self.own.node) {
+            exit_superseded(format_args!("it still answers at {address}"));
+        }
+    }
+
+    /// Where some other nodes take this one to be.
+    async fn announced_addresses(&self) -> BTreeSet<String> {
+        let JoinInfo { node, genesis, view } = &self.own;
+        // No directory has these members, so each answer holds the view. Nobody takes note of the asker's address.
+        let query = ViewQuery {
+            ledger: genesis.cluster_id(),
+            version: 0,
+            credentials_digest: [0; 32],
+            directory: Default::default(),
+            wants: Wanted::IfAccessHasChanged,
+            asker: (*node, String::new()),
+        };
+        let request = PeerCall::View(query).encode();
+        let ask = async |other: &NodeRecord| {
+            let answer: Option<ViewAnswer> = self.call(&other.profile.peer_address, &request).await?;
+            Some(answer?.view?.node(*node)?.profile.peer_address.clone())
+        };
+        let others = view.nodes.iter().filter(|it| it.id != *node && !it.lifecycle.is_retired());
+        join_all(others.take(NODES_ASKED).map(ask)).await.into_iter().flatten().collect()
+    }
 }

@@ -155,6 +155,30 @@ async fn a_superseded_process_that_is_restarted_does_not_oust_its_successor() {
     earlier.wait_until_ready().await.unwrap();
 }
 
+#[tokio::test]
+async fn nor_does_it_oust_a_successor_at_another_address() {
+    let mut cluster = TestCluster::start().await;
+    let (_dir, mut later) = back_up(&mut cluster, 1).await;
+    eventually("leave to restart", async || cluster.admin(0).check_restartable().await.ok()).await;
+    cluster.local.node_mut(1).pause();
+    let address = format!("{}:7309", cluster.local.node(1).peer_listen.ip());
+    ["peer_listen", "peer_address"].iter().for_each(|key| later.node_mut(1).set(key, &address));
+    later.node_mut(1).start().unwrap();
+    later.wait_until_ready().await.unwrap();
+    let earlier = cluster.local.node_mut(1);
+    earlier.resume();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit").code(), Some(3));
+    eventually("the new address", async || {
+        (cluster.admin(0).status().await.ok()?.nodes[1].peer_address == address).then_some(())
+    })
+    .await;
+
+    let earlier = cluster.local.node_mut(1);
+    earlier.start().unwrap();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit again").code(), Some(3));
+    assert!(later.node_mut(1).is_running());
+}
+
 /// The first process saw the shard split off, and once took that as proof that no replica of it had to rejoin.
 #[tokio::test]
 async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_become() {
