@@ -2,27 +2,46 @@
 //!
 //! An agent that gets no answer tries the other members, which pass its message on. The leader then writes to that node both directly
 //! and by way of the member. The agent goes on with whichever answers first, so a detour ends when the link is back.
+//!
+//! One link must not keep a node up whose replicas are cut off too, or they would never be rebuilt. So a report that comes by a
+//! detour counts only while all of the node's replicas take part in their groups.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tollgate_topology::{NodeId, Now};
 
-use crate::timeouts::DOWN_AFTER;
+use crate::timeouts::{DOWN_AFTER, REPORT_EVERY};
 
-/// For each such node, the member that last passed on a message of its, and when.
+/// One lane's trouble holds for the node's other lanes until it has reported again, even if a report is lost.
+const DOUBT_FOR: Duration = REPORT_EVERY.saturating_mul(3);
+
 #[derive(Default)]
-pub(crate) struct Detours(BTreeMap<NodeId, (NodeId, Now)>);
+pub(crate) struct Detours(BTreeMap<NodeId, Detour>);
+
+struct Detour {
+    /// The member that last passed on a report of the node's, and when.
+    via: NodeId,
+    at: Now,
+    doubted_until: Now,
+}
 
 impl Detours {
-    pub fn note(&mut self, now: Now, node: NodeId, sender: NodeId) {
-        _ = if sender == node { self.0.remove(&node) } else { self.0.insert(node, (sender, now)) };
+    pub fn note(&mut self, now: Now, node: NodeId, sender: NodeId, takes_part: bool) {
+        let earlier = self.0.remove(&node).map_or(Now::ZERO, |it| it.doubted_until);
+        let doubted_until = if takes_part { earlier } else { now + DOUBT_FOR };
+        self.0.extend((sender != node).then_some((node, Detour { via: sender, at: now, doubted_until })));
+    }
+
+    pub fn doubts(&self, now: Now, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|it| now < it.doubted_until)
     }
 
     pub fn expire(&mut self, now: Now) {
-        self.0.retain(|_, (_, at)| now < *at + DOWN_AFTER);
+        self.0.retain(|_, it| now < it.at + DOWN_AFTER);
     }
 
     pub fn to(&self, node: NodeId) -> Option<NodeId> {
-        Some(self.0.get(&node)?.0)
+        Some(self.0.get(&node)?.via)
     }
 }

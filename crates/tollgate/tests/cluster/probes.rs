@@ -70,3 +70,18 @@ async fn a_node_that_is_cut_from_the_directorys_leader_is_up_and_gets_its_answer
     };
     eventually("the node to be heard by way of another", is_heard).await;
 }
+
+#[tokio::test]
+async fn a_node_that_reaches_a_member_of_the_directory_and_none_of_its_partners_is_down() {
+    let cluster = TestCluster::start_as(Spec { proxied: true, ..Spec::new(6) }).await;
+    let is_down = async || {
+        cluster.network.heal_all();
+        let directory = status_where(&cluster, |it| it.nodes[5].up).await.directory;
+        let member = directory.voters.iter().find(|&&it| Some(it) != directory.leader)?.0 as usize - 1;
+        cluster.cut_off(5, &Vec::from_iter((0..5).filter(|&it| it != member)));
+        // By then it has found the detour.
+        tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+        (!status_where(&cluster, |_| true).await.nodes[5].up).then_some(())
+    };
+    eventually("the node to count as down", is_down).await;
+}
