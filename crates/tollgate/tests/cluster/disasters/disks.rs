@@ -182,6 +182,8 @@ async fn old_twin_damaged_and_foreign_disks_give_a_right_result_or_a_refusal() {
     old.local.node_mut(0).restart().unwrap();
     old.local.wait_until_ready().await.unwrap();
     old.audit().await;
+    // A disk learns what is committed with its shard's next write.
+    old.assert_spendable(&early).await;
     old.local.kill_all();
     copy(disk, &folder.join("backup"));
     old.local.start().await.unwrap();
