@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::{io, time::Instant};
 
+use anyhow::Context;
 use tokio::sync::{mpsc, oneshot};
 use tollgate_mesh::{Channel, Messages};
 use tollgate_pki::Identity;
@@ -95,7 +96,7 @@ impl Desk {
     }
 
     /// After a failed sync nothing more is answered, since memory then has marks that the disk may lack.
-    pub async fn serve(mut self) -> io::Result<()> {
+    pub async fn serve(mut self) -> anyhow::Result<()> {
         let (mut jobs, mut visits) = (Vec::new(), Vec::new());
         let mut replies: Vec<(Arc<Channel>, Messages)> = Vec::new();
         let mut has_paused = false;
@@ -119,7 +120,7 @@ impl Desk {
                     continue;
                 }
             }
-            self.sync()?;
+            self.sync().context("cannot sync its marks")?;
             self.packets_sent += replies.len() as u64;
             replies.drain(..).for_each(|(channel, messages)| channel.answer(&messages));
             visits.drain(..).for_each(|finish| finish());

@@ -105,7 +105,7 @@ async fn serve(
         read(it, identity.clone(), queue.clone())
     })?;
     // As a task, it waits its turn behind the readers.
-    tokio::spawn(desk.serve()).await?.context("cannot keep its marks")
+    tokio::spawn(desk.serve()).await?
 }
 
 async fn read(reader: ChannelReader, identity: Identity, queue: DeskQueue) -> io::Error {
