@@ -88,6 +88,8 @@ impl<Opening: BorshDeserialize + Send + 'static> Gate<Opening> {
                 Ok((socket, source)) => {
                     let seat = self.strangers.enter(source.ip(), MAX_STRANGERS.min(share_of_files(8)));
                     self.spawn_on(handshake_thread::runtime(), self.clone().admit(socket, source, seat));
+                    // A connection that has lost its seat keeps its file until its task has run.
+                    tokio::task::yield_now().await;
                 }
                 // Most likely the process is out of file descriptors, which passes.
                 Err(error) => {
