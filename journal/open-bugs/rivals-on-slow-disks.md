@@ -1,7 +1,7 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Partly fixed.
-- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. The `rivals_find_a_winner` tests all pass.
+- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. So is seed 79 of `rivals_find_a_winner_when_a_node_dies_among_slow_disks`.
 - **Cost:** None.
 - **Still open:** If a node dies while a write takes about a second, as with syncs of 700 ms, or of 250 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
@@ -52,7 +52,14 @@ An independent reviewer ran the test. It fails for the stated reason, with a con
 
 ## Since then
 
-[Favourites](../decisions/favourites.md) cured the cases with syncs of 400 ms and marks of 480 ms. A contest still needs five writes in a row if two first attempts collide: a Claim, an Abort, a Release, a Claim and the Commit.
+[Favourites](../decisions/favourites.md) nearly cured the cases with syncs of 400 ms and marks of 480 ms. A contest still needs five writes in a row if two first attempts collide: a Claim, an Abort, a Release, a Claim and the Commit.
 
 [Cautious attempts](../decisions/cautious-attempts.md) avoid most collisions, and the test in which a write takes up to 1.8 s passes on all its 200 seeds. First attempts still collide until a validator has seen one slow write.
 With syncs of 400 ms and a death, 9 of 154 rings and 178 of 2,535 resent payments took over 10 s, and the longest 16.9.
+
+After the fixes of format 26, seed 79 with syncs of 400 ms has a contest of 10.4 s. We have neither traced nor fixed it, so that test is weaker than it was. A second reader (a model) found no change that would lengthen a contest.
+
+| code | seeds | longest contest: median; p90; most, s | over 10 s |
+| --- | --- | --- | --- |
+| 9b92fcfe | 5,000 | 5.3; 5.9; 9.7 | 0 |
+| 78803504 | 1,000 | 5.3; 5.9; 10.4 | 1 |
