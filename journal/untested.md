@@ -1,6 +1,6 @@
 # Suspected faults that have no test yet
 
-Reviewers (models) found these by reading the code and this journal, or saw them once. None has been shown by a test that we keep. Each should get one, and then an entry among the [open bugs](open-bugs/README.md).
+Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get one, and then an entry among the [open bugs](open-bugs/README.md).
 
 ## Wrong answers and lost data
 
@@ -9,7 +9,8 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | If its search does not end, `receive` misses a refund that another program made from other coins, as 1.0.0 did. A tester has shown this. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | A webhook that is confirmed while a store is down is lost with its database, and an old disk of 1.0.0 brings back a secret that 1.0.0 had replaced. A tester has shown both. | [entry](fixed-bugs/webhooks-newer-than-their-backup.md) |
 | On an index that began `--from-export`, Go's and TypeScript's wait for an invoice that was paid before the export ends only at its deadline, like one that is unpaid. | [manual](../docs/balances.md) |
-| After a start from a backup, an earlier export makes `plan` call a sound segment damaged, whose usual remedy would lose acks. A tester has shown it. | [manual](../docs/upgrade-and-restore.md#after-a-start-from-a-backup) |
+| After a start from a backup, an earlier export's or segment's watermark makes `plan` call a sound segment damaged, whose usual remedy would lose acks. A tester has shown it. | [manual](../docs/upgrade-and-restore.md#after-a-start-from-a-backup) |
+| `move-archive` passes a copy of the right size that is filled with zeros. The stores that a restore leaves behind still count as originals. | `archive/src/moves.rs` |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security
@@ -37,3 +38,20 @@ Reviewers (models) found these by reading the code and this journal, or saw them
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
+| A witness that is added to mend an uneven trio forms a new trio instead, if there are two spares. | `directory/src/witnesses.rs` |
+| `node rebuild` amid a move whose newcomer is lost can remove one of two surviving replicas. | [entry](fixed-bugs/rebuild-amid-a-move.md) |
+| After a power cut, payments stop for longer the more shards there are: 13 s with 192 shards, on crowded cores. | [entry](fixed-bugs/cold-start-reads-too-much.md) |
+
+## Tests that a second reader (a model) found weaker
+
+| test | what would restore it |
+| --- | --- |
+| The simulator runs only format 26. | Play some seeds at 25. |
+| No seed shows a claim that outlasts 10 s. | Find one, or write a script. |
+| A sixth of all storms may be excused, where 657d967a allowed a hundredth. | Keep the old bound for storms in which not every replica may forget. |
+| Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
+| Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
+| `with_no_archive_and_no_disk_…` bears 30 s of `overloaded`. | Ask again only after a try of 2.5 s. |
+| `a_first_start_refuses_…` no longer has a junk `archive.json` beside a sound store. | Demand an alarm, and no upload there. |
+| `a_hook_that_is_put_back_after_a_restore_…` no longer empties `queues`. | Try both. |
+| The search of witnesses has a spare only in the third one's zone. | Choose its zone by the seed. |

@@ -1,8 +1,8 @@
 # What the fixes since 1.0.0 cost the main job
 
 - **Decision:** Keep them, and tune nothing.
-- **Status:** Measured at 3104cdc5.
-- **Key figure:** A median of 93.3 µs of CPU for a payment, against 92.9 at 9b92fcfe.
+- **Status:** Measured at 78803504.
+- **Key figure:** A median of 96.3 µs of CPU for a payment, against 95.4 at 9b92fcfe.
 - **What lost:** Nothing.
 
 The README's command ran on one virtual 32-core machine with no other work, three times for each commit, in turns. Every run accepted 150,000 payments a second, with no wrong answer, and passed its audit.
@@ -11,5 +11,7 @@ The README's command ran on one virtual 32-core machine with no other work, thre
 | --- | --- | --- | --- |
 | 9b92fcfe | 30.8; 29.3; 30.3 | 124; 82; 106 | 92.9; 93.8; 92.0 |
 | 3104cdc5 | 28.4; 27.5; 27.8 | 73; 80; 86 | 94.0; 93.3; 91.0 |
+| 9b92fcfe again | 30.6; 30.8; 28.3 | 93; 136; 100 | 96.7; 95.4; 91.7 |
+| 78803504 | 28.4; 28.8; 28.0 | 90; 86; 77 | 96.6; 96.3; 94.5 |
 
 That job uses no wallet, index, feed or cold start, where the fixes do cost something. Each bug's entry says what.

@@ -18,6 +18,7 @@
 - [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)
+- [A test of salvage took its backup too soon](backup-did-not-know-its-commits.md)
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
 - [A backup of 1.0.0's SQLite file was opened under the upgraded file's log](backup-of-the-release-fitted-any-log.md)
 - [A payer's backup paid a request again](backup-paid-a-request-again.md)
@@ -65,6 +66,7 @@
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
+- [A burst of strangers could use up a node's files for a moment](evicted-strangers-kept-their-files.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)

@@ -8,3 +8,7 @@
 A design review (by a model) named it. The commands now [refuse on every sign](../decisions/notes-in-the-stores.md) that they can reach. What is left is an old cluster that shares no store and no witness with the restore.
 
 No message passes between the two. So the old cluster sees just what it sees on an ordinary day, when it must serve. The restore sees just what it sees after the loss of everything but a backup, when it must succeed.
+
+## A second reader (a model)
+
+The argument holds.

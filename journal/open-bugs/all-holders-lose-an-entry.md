@@ -16,3 +16,7 @@ Writing each payment to the archive before its ack would only add one more holde
 ## Review
 
 An independent reviewer agrees with the proof. It rests on a payment being acked before it is archived, which is a choice of the design.
+
+## A second reader (a model)
+
+The argument holds for today's holders. Marks could carry their entries until those are archived, which would cover some cases at a cost in bandwidth.

@@ -1,6 +1,6 @@
 # A file that every store damages or loses between two reads is lost
 
-- **Outcome:** Shown impossible.
+- **Outcome:** Shown impossible if the whole file is lost.
 - **Test:** `rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file`, which is expected to fail.
 - **Cost:** None.
 - **Still open:** Damaged rows show only when they are read, which is at least every 30 days by default. If the other store loses that file before then, its payments cannot be read back.
@@ -15,3 +15,7 @@ More stores, or parity, only raise the number of hits that it takes. [Reading ba
 ## Review
 
 An independent reviewer read the argument and agrees with it.
+
+## A second reader (a model)
+
+The argument holds if every store loses the whole file. Parity in each file could repair a damaged row, and has not been tried.

@@ -7,3 +7,7 @@
 
 We found it while fixing the wider bug. Both histories then have the same terms, with the same first entries. Only the hash at the third replica's last index tells them apart, and the others no longer have that.
 Keeping every hash would take 8 bytes for each entry for as long as any replica may be away. Keeping some would miss every fork that is shorter than their spacing.
+
+## A second reader (a model)
+
+A fix is left to try: set the old checkpoint and log aside when a snapshot cannot prove that it has the replica's last entry.

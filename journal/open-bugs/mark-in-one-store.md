@@ -53,3 +53,7 @@ A cluster's first start rests on the marks too. So a shard whose store fails bet
 
 A second reviewer read the three changed tests, and finds each as strict as before. Both scripts with twins still fail unless each side commits its word and the side with one store releases nothing, and their closing checks are unchanged.
 The expected failure can come only from the last step. The test of the marks compares the same marks as before, and one more field.
+
+## A second reader (a model)
+
+The argument for what remains holds, given three zones.

@@ -15,3 +15,7 @@ The lost payment's inputs are unspent again, so the new one usually has the same
 The anchors differ if an earlier lost payment had spent the anchor of that time. If the first payment does not descend from that one, and somebody sends it again before it expires, both are accepted.
 
 `wallet refund` [waits until all lost payments have expired](../fixed-bugs/refund-repeated-after-a-restore.md). The same wait in `pay` would stop every purchase for up to an hour after a restore.
+
+## A second reader (a model)
+
+The argument holds for receipts. Paying a request could wait until every lost payment has expired, as a refund does.

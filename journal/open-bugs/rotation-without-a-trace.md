@@ -8,3 +8,7 @@
 ## The cause
 
 This is what is left of [a larger bug](../fixed-bugs/restore-misses-the-last-rotation.md). Such a store is the same as that of a ledger with no rotation. The witnesses' marks could carry the rotation's number, which takes a new format.
+
+## A second reader (a model)
+
+A fix is left to try: witnesses record each rotation as they do a removal, and a plan refuses a lower number.
