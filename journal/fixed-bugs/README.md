@@ -370,6 +370,7 @@
 - [One damaged `epoch.json` stopped all archiving, and kept a new node from starting](store-that-cannot-be-opened.md)
 - [A stray file stopped a node at every start](stray-file-stops-a-node.md)
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
+- [A test of refunds assumed an order between two shards' timestamps](test-assumed-an-order-of-shards.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [Two tills took one invoice, if its two payments had one timestamp](tied-payments-took-an-invoice-twice.md)

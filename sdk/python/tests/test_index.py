@@ -158,7 +158,8 @@ def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> Non
     shop, payer = SecretKey.generate(), SecretKey.generate()
     cluster.mint(shop, 1000)
     buy(cluster, payer, shop, 30, "order")
-    minted, paid = index.history(shop.address)
+    # Unrelated payments of two shards may have their timestamps in either order.
+    paid, minted = sorted(index.history(shop.address), key=lambda entry: entry.received)
     with pytest.raises(ValueError, match="no single payer"):
         index.refund(minted)
 
