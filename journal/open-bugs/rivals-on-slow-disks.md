@@ -62,4 +62,4 @@ After the fixes of format 26, seed 79 with syncs of 400 ms has a contest of 10.4
 | code | seeds | longest contest: median; p90; most, s | over 10 s |
 | --- | --- | --- | --- |
 | 9b92fcfe | 5,000 | 5.3; 5.9; 9.7 | 0 |
-| 78803504 | 1,000 | 5.3; 5.9; 10.4 | 1 |
+| 78803504 | 5,000 | 5.3; 5.8; 10.4 | 1 |
