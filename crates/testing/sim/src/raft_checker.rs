@@ -60,10 +60,14 @@ impl RaftChecker {
 
     /// A member counts as current again once it has applied all that anybody has, which leaves out an entry that is marked and
     /// nowhere applied. So a majority can lose such an entry in turn, even in a run that lets only a minority forget.
-    pub fn was_lost_in_turn(&self, id: GroupId, Position { term, index }: Position) -> bool {
-        let (group, losers) = (&self.groups[&id], self.lost_unapplied.get(&(id, index, term)));
-        index > group.applied
-            && losers.is_some_and(|it| group.membership.has_quorum(|node| it.contains(&node)))
+    /// The last holder may even have applied it first, when a late reply of the other arrived.
+    pub fn was_lost_in_turn(&self, id: GroupId, position: Position) -> bool {
+        let group = &self.groups[&id];
+        let is_stale_holder =
+            |node| group.stale.keys().any(|it| it.node == node) && self.has_synced(node, id, position);
+        let losers = self.lost_unapplied.get(&(id, position.index, position.term));
+        losers
+            .is_some_and(|it| group.membership.has_quorum(|node| it.contains(&node) || is_stale_holder(node)))
     }
 
     /// An entry that is applied has been checked already.

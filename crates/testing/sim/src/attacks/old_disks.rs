@@ -116,3 +116,35 @@ pub fn beside_directory(script: &mut AttackScript) {
     script.roll_back(old, backup);
     script.keep_asking_status(&[old, laggard], payment);
 }
+
+#[test]
+fn an_entry_that_is_applied_between_its_two_losses_counts_as_lost() {
+    use super::script::{MOMENT, SHARD};
+    use crate::excuses::LOST_ENTRY;
+
+    let mut world = crate::world::World::new(0, |rng| super::Attack::DamagedLog.mix(rng));
+    let mut script = AttackScript::set(&mut world);
+    let [leader, holder, _] = script.members();
+    let backups = [leader, holder].map(|it| script.back_up(it));
+    script.link_only(&[(leader, holder)]);
+    let before = script.applied(SHARD);
+
+    // The holder's reply is on its way when its disk goes back.
+    script.tap(&[holder], leader);
+    script.cut_one_way(holder, leader);
+    let mint = script.new_mint();
+    script.ask(leader, tollgate_payment::ClientRequest::Submit(mint));
+    script.wait(MOMENT);
+    let replies = script.untap();
+    script.link_only(&[]);
+    script.roll_back(holder, backups[1]);
+    // It has applied all that anybody has, so the checker takes it for current as soon as it rejoins.
+    script.world.raft_checker.groups.values_mut().for_each(|it| it.stale.clear());
+    script.world.cuts.retain(|it| it.to != [leader]);
+    script.deliver(replies);
+    script.wait_for("the commit", |script| script.applied(SHARD) > before);
+    assert_eq!(script.world.excuse_of(SHARD), None);
+
+    script.roll_back(leader, backups[0]);
+    assert_eq!(script.world.excuse_of(SHARD), Some(LOST_ENTRY));
+}
