@@ -47,7 +47,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | test | what would restore it |
 | --- | --- |
 | The simulator runs only format 26. | Play some seeds at 25. |
-| No seed shows a claim that outlasts 10 s. | Find one, or write a script. |
 | A sixth of all storms may be excused, where 657d967a allowed a hundredth. | Keep the old bound for storms in which not every replica may forget. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |

@@ -30,6 +30,7 @@
 - [A hung process and its stand-in could both exit](both-twins-exit.md)
 - [The simulator took a new shard for one that had lost an entry](checker-blames-a-new-shard.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
+- [The simulator blamed a claim when both holders had lost an entry](checker-misses-a-loss-in-turn.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
 - [Claims outlast 10 s when a voter is down and the archive is slow](claims-on-a-slow-archive.md)
@@ -55,6 +56,7 @@
 - [A dead receiver with thousands of webhooks delayed other merchants](dead-receiver-with-many-webhooks.md)
 - [A webhook that was deleted and put back was not told of a restore](deleted-hook-missed-the-restore.md)
 - [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
+- [A directory that had fallen behind never answered a command again](directory-serves-abandoned-commands.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
 - [`node drain` gave up when one endpoint died, and could watch another node](drain-watch.md)

@@ -23,12 +23,12 @@
 - [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
 - [Without the archive, a process may start unaware of a removal](removal-unknown-without-the-archive.md)
+- [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [A restore misses a rotation of which no trace is left](rotation-without-a-trace.md)
-- [About one run of the simulator in 10,000 fails](seeds-that-fail.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)

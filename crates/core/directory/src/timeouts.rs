@@ -17,8 +17,12 @@ pub const RESEND_EVERY: Duration = Duration::from_millis(500);
 pub const COMMAND_WITHIN: Duration = Duration::from_secs(8);
 /// How long a command that gives up a disk may wait for the reports that would allow it.
 pub const EVIDENCE_WITHIN: Duration = Duration::from_secs(5);
+/// A request whose turn has not come for this long is dropped, and queued again only if its agent still repeats it. Otherwise a
+/// leader that has fallen behind would spend every entry on a command that was given up, and answer none in time.
+pub const TURN_WITHIN: Duration = Duration::from_secs(2);
 
 const _: () = {
+    assert!(2 * (TURN_WITHIN.as_millis() + RESEND_EVERY.as_millis()) < COMMAND_WITHIN.as_millis());
     assert!(REPORT_GAP.as_millis() < ANSWER_WITHIN.as_millis());
     assert!(ANSWER_WITHIN.as_millis() < REPORT_EVERY.as_millis());
     // An agent can try all three members of the directory, and one other node, before its node counts as down.

@@ -140,16 +140,19 @@ fn a_seed_replays_exactly() {
     assert_ne!(Scenario::Storm.run(0).fingerprint, Scenario::Storm.run(1).fingerprint);
 }
 
-/// Any change to the core gives a seed another course, so this tries many storms with the settings of each.
+/// Any change to the core gives a seed another course, so this and the next test try many storms with the settings of one that failed.
 #[test]
-fn seeds_that_once_failed_keep_the_promises() {
-    for (like, symptom) in [(70036199, "clients wait"), (70042868, "there has been no Move")] {
-        let run = |seed: u64| run_all(seed..seed + 1, 1, |seed| Scenario::StormLike(like).run(seed)).failures;
-        let mut failures = (0..400).flat_map(run).inspect(|it| {
-            let delays = ["clients wait", "there has been no", "has not caught up", "with both majorities"];
-            assert!(delays.iter().any(|delay| it.what.contains(delay)), "this is more than a delay: {it}");
-        });
-        let failure = failures.find(|it| it.what.contains(symptom));
-        known_bug("seeds-that-fail", symptom, || assert_eq!(failure, None));
-    }
+fn nodes_join_a_small_cluster_with_slow_disks() {
+    assert_eq!(run_all(0..33, 1, |seed| Scenario::StormLike(70042868).run(seed)).failures, []);
+}
+
+#[test]
+fn clients_are_answered_though_claims_queue_for_longer_than_the_resolver_waits() {
+    let run = |seed: u64| run_all(seed..seed + 1, 1, |seed| Scenario::StormLike(70036199).run(seed)).failures;
+    let mut failures = (0..400).flat_map(run).inspect(|it| {
+        let delays = ["clients wait", "with both majorities"];
+        assert!(delays.iter().any(|delay| it.what.contains(delay)), "this is more than a delay: {it}");
+    });
+    let failure = failures.find(|it| it.what.contains("clients wait"));
+    known_bug("resolver-aborts-queued-attempts", "clients wait", || assert_eq!(failure, None));
 }
