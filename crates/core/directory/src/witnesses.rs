@@ -204,8 +204,12 @@ impl Witnesses {
         let uneven = self.uneven_trios(nodes).len();
         let post = replaces.map(|old| self.dismiss(old)).transpose()?.flatten();
         self.push(profile.clone(), post.map_or(Spare, |trio| Active { trio }));
+        if self.uneven_trios(nodes).len() > uneven {
+            return Err(too_few_zones(size, nodes));
+        }
+        self.even_out(nodes);
         self.form_trios(size, nodes);
-        if self.uneven_trios(nodes).len() > uneven { Err(too_few_zones(size, nodes)) } else { Ok(()) }
+        Ok(())
     }
 
     /// Makes a witness leave. A spare that gives no zone a quorum takes its place, or else its trio is dissolved.

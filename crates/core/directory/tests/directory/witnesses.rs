@@ -233,3 +233,13 @@ fn a_spare_evens_out_a_trio_of_which_one_zone_has_a_quorum() {
     model.run(15);
     assert_eq!((shares(&model), lifecycle(&model, 4)), (vec![(vec![1, 2, 3], 100)], Spare));
 }
+
+#[test]
+fn a_new_witness_evens_out_a_trio_before_it_forms_another() {
+    let mut genesis = witnessed(3, 3, 5);
+    genesis.witnesses.all[2].profile.zone = witness(1).zone;
+    let mut model = SimulatedCluster::found(genesis, 1_000_000);
+    add(&mut model, witness(6), None).unwrap();
+    model.run(15);
+    assert_eq!(shares(&model), [(vec![1, 2, 6], 100)]);
+}

@@ -17,7 +17,7 @@ use tollgate_topology::{NodeId, ReplicaId};
 
 use super::{GroupEntry, Replica};
 use crate::StateMachine;
-use crate::disk::Disk;
+use crate::disk::{Disk, Entry};
 use crate::io::HostContext;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -34,10 +34,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_unproven = (!self.is_serving() && !missed.is_empty())
             || self.alone_in_term > self.state().map_or(0, |it| it.applied.term);
         io.witnesses.set_rebuilding(self.group, is_unproven);
-        // It would delete itself, and may have the only copy.
-        let removes_it =
-            |entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);
-        if missed.is_empty() || self.raft.unapplied_entries().iter().any(removes_it) {
+        if missed.is_empty() || !self.drop_own_removal(io) {
             return;
         }
         if self.raft.role() != StateRole::Leader
@@ -77,8 +74,23 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does. If that is the only
-    /// survivor, the move is undone instead.
+    /// Returns whether its log is free of its own removal. As leader it would commit that, and delete what may be the only copy.
+    ///
+    /// It forgets the entry only if a quorum shows no mark of it. Should it be marked later, this replica can no longer seal. No
+    /// entry after the removal counts on this copy.
+    fn drop_own_removal(&mut self, io: &HostContext<D>) -> bool {
+        let removes_it =
+            |entry: &Entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);
+        self.raft.unapplied_entries().into_iter().find(removes_it).is_none_or(|Entry { index, .. }| {
+            matches!(self.raft.role(), StateRole::Follower | StateRole::PreCandidate)
+                && self.writes.is_empty()
+                && self.witnessing.is_unmarked(&io.witnesses, (&self.raft, self.state()), index)
+                && self.raft.drop_uncommitted_from(index)
+        })
+    }
+
+    /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does. If that would
+    /// trade a survivor for a lost newcomer, the move is undone instead.
     pub(super) fn remove_the_lost(&mut self, io: &HostContext<D>) {
         let may_change = self.is_serving()
             && self.alone_in_term == self.raft.term()
@@ -87,8 +99,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(members) = self.membership().filter(|_| may_change) else { return };
         let lost = match members.newcomer() {
             Some(newcomer) => {
-                let is_alone = members.new_voters().all(|id| io.lost_nodes.contains(&id.node));
-                (is_alone && io.format.uses(26)).then_some(newcomer)
+                let is_lost = |id: ReplicaId| io.lost_nodes.contains(&id.node);
+                (is_lost(newcomer) && !members.leaving.is_some_and(is_lost) && io.format.uses(26))
+                    .then_some(newcomer)
             }
             None => self.missed_voters(&io.lost_nodes).first().copied(),
         };

@@ -100,11 +100,15 @@ impl Fence {
         self.reading.is_some()
     }
 
-    /// Going by the present reading alone.
-    pub fn is_clear<M: StateMachine, D: Disk>(&self, contacts: &Contacts, log: &LogView<M, D>) -> bool {
-        self.reading
-            .as_ref()
-            .is_some_and(|it| clear_up_to(contacts, &it.canvass, log, |mark| log.covers(mark)).is_some())
+    /// Whether the entries before the index `end` are a clear log, going by the present reading alone.
+    pub fn is_clear_before<M: StateMachine, D: Disk>(
+        &self,
+        contacts: &Contacts,
+        log: &LogView<M, D>,
+        end: u64,
+    ) -> bool {
+        let covers = |mark: &Mark| mark.position.index < end && log.covers(mark);
+        self.reading.as_ref().is_some_and(|it| clear_up_to(contacts, &it.canvass, log, covers).is_some())
     }
 
     /// The latest answers of a quorum, with which a new leader saves two round trips.

@@ -331,7 +331,20 @@ impl Witnessing {
         state: Option<&AppliedState<M>>,
     ) -> bool {
         contacts.quorum(self.group).earlier.is_empty()
-            || LogView::of(raft, state).is_some_and(|log| self.fence.is_clear(contacts, &log))
+            || LogView::of(raft, state)
+                .is_some_and(|log| self.fence.is_clear_before(contacts, &log, u64::MAX))
+    }
+
+    /// Whether the witnesses have just shown that the entry at `index` was not committed.
+    pub fn is_unmarked<M: StateMachine, D: Disk>(
+        &self,
+        contacts: &Contacts,
+        (raft, state): (&RaftNode<D>, Option<&AppliedState<M>>),
+        index: u64,
+    ) -> bool {
+        LogView::of(raft, state).is_some_and(|log| {
+            !contacts.may_miss_marks(|| log.rosters()) && self.fence.is_clear_before(contacts, &log, index)
+        })
     }
 
     /// Like [`Self::may_lead`], but it overlooks a fence that the log has just reached, and that the next poll is likely to lift.

@@ -117,21 +117,50 @@ fn a_survivor_that_was_being_moved_away_undoes_the_move() {
 }
 
 #[test]
-fn a_survivor_that_has_stored_its_own_removal_is_rebuilt() {
+fn a_move_whose_newcomer_is_lost_removes_neither_survivor() {
+    for (lost, survivors) in [("ad", "bc"), ("bd", "ac")] {
+        let mut cluster = amid_a_move_off_c();
+        cluster.kill(lost);
+        cluster.heal();
+        cluster.run(0.1);
+        cluster.rebuild(lost);
+        cluster.until(|cluster| survivors.chars().all(|name| has_voters(cluster, name, SHARD, survivors)));
+        cluster.commit("y");
+    }
+}
+
+/// `c` has also stored its removal, which is not marked.
+fn at_the_end_of_a_move_off_c() -> Cluster {
     let mut cluster = amid_a_move_off_c();
     cluster.heal();
     cluster.until(|cluster| cluster.at('a').host.membership(SHARD).is_joint());
     cluster.unmarkable = "123".into();
     cluster.run(0.5);
+    cluster
+}
+
+#[test]
+fn a_survivor_that_has_stored_its_own_removal_is_rebuilt() {
+    let mut cluster = at_the_end_of_a_move_off_c();
     cluster.kill("abd");
     cluster.in_flight.clear();
     cluster.heal();
     cluster.rebuild("abd");
     let is_rebuilt = cluster.reaches(10.0, |cluster| has_voters(cluster, 'c', SHARD, "c"));
     assert!(cluster.holds('c', SHARD, "x"));
-    tollgate_known_bug::known_bug("rebuild-after-a-stored-removal", "not rebuilt", || {
-        assert!(is_rebuilt, "it is not rebuilt")
-    });
+    assert!(is_rebuilt, "it is not rebuilt");
+}
+
+#[test]
+fn a_survivor_does_not_undo_a_removal_that_the_others_have_committed() {
+    let mut cluster = at_the_end_of_a_move_off_c();
+    cluster.only("abd123 c123", "123");
+    cluster.until(|cluster| has_voters(cluster, 'a', SHARD, "abd"));
+    cluster.rebuild("abd");
+    assert!(!cluster.reaches(10.0, |cluster| cluster.has_won('c')));
+    cluster.heal();
+    cluster.commit("y");
+    assert!(has_voters(&cluster, 'a', SHARD, "abd"));
 }
 
 #[test]
