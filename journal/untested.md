@@ -38,8 +38,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
-| A witness that is added to mend an uneven trio forms a new trio instead, if there are two spares. | `directory/src/witnesses.rs` |
-| `node rebuild` amid a move whose newcomer is lost can remove one of two surviving replicas. | [entry](fixed-bugs/rebuild-amid-a-move.md) |
 | After a power cut, payments stop for longer the more shards there are: 13 s with 192 shards, on crowded cores. | [entry](fixed-bugs/cold-start-reads-too-much.md) |
 
 ## Tests that a second reader (a model) found weaker

@@ -17,4 +17,4 @@ If not, the replica stops, keeps its data and raises `two_histories`. A unit tes
 We first thought of sending the terms with each removal. But removals travel in every membership, through the directory and saved views too, and a question costs nothing until it is needed.
 The lineage lies in the checkpoint's first piece and not in its header, so checkpoints of format 25 are read as before.
 
-The rule cannot see a fork that is older than the lineage, or [one within a term](../open-bugs/fork-within-a-term.md).
+The rule cannot see a fork that is older than the lineage. [One within a term](fork-within-a-term.md) needed more.

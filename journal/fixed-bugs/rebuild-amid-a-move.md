@@ -1,6 +1,6 @@
 # `node rebuild` could not use a survivor that was being moved away
 
-- **Outcome:** Fixed once the cluster uses format 26, but for [the move's last entry](../open-bugs/rebuild-after-a-stored-removal.md).
+- **Outcome:** Fixed once the cluster uses format 26. [The move's last entry](rebuild-after-a-stored-removal.md) was fixed later.
 - **Test:** `a_survivor_that_was_being_moved_away_undoes_the_move`.
 - **Cost:** None.
 

@@ -174,7 +174,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
                         (state.range, new.hash) = (lower, state.hash);
                         self.first_states.insert(group.new_shard_at(at), new);
                     }
-                    Some(GroupEntry::CloseSplit | GroupEntry::Witnesses(_)) => {}
+                    Some(GroupEntry::CloseSplit | GroupEntry::Witnesses(_) | GroupEntry::Attendance(_)) => {}
                     Some(change) => {
                         changed(&mut state.membership, change, state.applied);
                         memberships.push(state.membership.clone());

@@ -11,6 +11,7 @@ use crate::codec::{decode, encode};
 use crate::disk::{Disk, Entry, Position};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
+use crate::lineage::Attendance;
 use crate::timeouts::ALIVE_FOR;
 
 /// A leader's debug log has the times of one entry in this many.
@@ -19,6 +20,10 @@ const LOG_ONE_IN: u64 = 8;
 impl GroupEntry {
     pub fn of(entry: &Entry) -> Option<Self> {
         Some(Stamp::strip(entry)).filter(|bytes| !bytes.is_empty()).map(decode)
+    }
+
+    pub fn attendance_in(entry: &Entry) -> Option<Attendance> {
+        if let Self::Attendance(note) = Self::of(entry)? { Some(note) } else { None }
     }
 }
 
@@ -59,6 +64,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     // The earlier witnesses may be gone by the next start.
                     self.save(io);
                 }
+                Some(GroupEntry::Attendance(_)) => {}
                 Some(change) => self.change_membership(io, change),
                 None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
             }
@@ -131,7 +137,10 @@ pub(crate) fn changed(membership: &mut Membership, change: GroupEntry, at: Posit
             membership.leaving = None;
             steps
         }
-        GroupEntry::Split { .. } | GroupEntry::CloseSplit | GroupEntry::Witnesses(_) => {
+        GroupEntry::Split { .. }
+        | GroupEntry::CloseSplit
+        | GroupEntry::Witnesses(_)
+        | GroupEntry::Attendance(_) => {
             unreachable!("these keep the members")
         }
     };

@@ -13,13 +13,14 @@
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
-use super::Replica;
+use super::{GroupEntry, Replica};
 use crate::StateMachine;
+use crate::codec::encode;
 use crate::disk::Disk;
 use crate::io::HostContext;
-use crate::lineage::{HistoryEnd, LINEAGE_FORMAT};
+use crate::lineage::{Attendance, HistoryEnd, LINEAGE_FORMAT};
 use crate::message::MessageBody;
-use crate::timeouts::ASK_PARTNERS_EVERY;
+use crate::timeouts::{ALIVE_FOR, ASK_PARTNERS_EVERY};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fork {
@@ -69,6 +70,32 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         members.for_each(|to| io.send(to, self.group, MessageBody::HistoryQuery { removed: self.id, end }));
         false
+    }
+
+    /// Has a leader note in its log that a member has left or is back, one at a time. Call it at each tick.
+    pub(super) fn note_attendance(&mut self, io: &HostContext<D>) {
+        let may_note = io.format.uses(LINEAGE_FORMAT) && !self.raft.is_handing_over();
+        let Some((leader, state)) = self.leadership(io.now).zip(self.state()).filter(|_| may_note) else {
+            return;
+        };
+        let due = leader.followers().find_map(|member| {
+            let matched = self.raft.matched(member);
+            match state.lineage.absent_since(member) {
+                Some(noted) => {
+                    (matched >= noted && leader.is_alive(member)).then_some(Attendance::Back(member))
+                }
+                None => leader
+                    .has_been_silent(member, ALIVE_FOR)
+                    .then_some(Attendance::Absent { member, matched }),
+            }
+        });
+        if let Some(note) = due
+            && leader.can_commit_from_log()
+            && self.raft.unapplied_entries().iter().all(|it| GroupEntry::attendance_in(it).is_none())
+        {
+            // After a refusal, the next tick tries again.
+            _ = self.raft.propose_context(encode(&GroupEntry::Attendance(note)));
+        }
     }
 
     /// Whether this history lacks that entry. `None` unless it has removed that replica.

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, NodeId, ReplicaId};
 use tollgate_witness_rules::Seat;
 
+use crate::lineage::Attendance;
 use crate::starts::ReplicaStarts;
 
 /// An entry that is about the group itself. It travels in the entry's context, after the [`Stamp`](crate::hashes::Stamp).
@@ -29,4 +30,6 @@ pub(crate) enum GroupEntry {
     Retarget(ReplicaId),
     /// Begins a roster, whose number is this entry's index.
     Witnesses(Vec<Seat>),
+    /// It changes only the lineage. Since format 26.
+    Attendance(Attendance),
 }

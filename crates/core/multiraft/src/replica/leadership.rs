@@ -64,13 +64,18 @@ impl<D: Disk> Leadership<'_, D> {
             && matched + CAUGHT_UP_ENTRIES >= self.raft.commit_index()
     }
 
+    pub fn followers(&self) -> impl Iterator<Item = ReplicaId> {
+        self.membership.members.iter().map(|it| it.id).filter(|&id| id != self.id)
+    }
+
+    /// One that this leader has never heard is often its predecessor, which has only just gone down.
+    pub fn has_been_silent(&self, member: ReplicaId, limit: Duration) -> bool {
+        self.now > *self.heard.last.get(&member).unwrap_or(&self.heard.serving_since) + limit
+    }
+
     /// The last index that all followers have stored, but for those that have been silent for `limit`.
     pub fn slowest_follower(&self, limit: Duration) -> Option<u64> {
-        // One that this leader has never heard is often its predecessor, which has only just gone down.
-        let Heard { serving_since, last } = self.heard;
-        let is_recent = |id: &ReplicaId| self.now <= *last.get(id).unwrap_or(serving_since) + limit;
-        let followers = self.membership.members.iter().map(|it| it.id).filter(|&id| id != self.id);
-        followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
+        self.followers().filter(|&id| !self.has_been_silent(id, limit)).map(|id| self.raft.matched(id)).min()
     }
 
     /// Whether a majority is caught up, so that no commit waits for any other member.

@@ -3,6 +3,7 @@
 use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, IdRange, LogHash, Membership, Now};
 
+use super::GroupEntry;
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Disk, DiskJob, Entry, OpenSplit, Position, Roster};
 use crate::hashes::Stamp;
@@ -100,14 +101,12 @@ impl<M: StateMachine> AppliedState<M> {
         let stamp = Stamp::of(entry).expect("a stored entry has a stamp");
         assert_eq!(stamp.previous, self.hash, "a log has one history");
         let position = Position { term: entry.term, index: entry.index };
-        if position.term != self.applied.term {
-            self.lineage.begin_term((position, stamp.hash));
-        }
+        self.lineage.extend(self.applied.term, (position, stamp.hash), GroupEntry::attendance_in(entry));
         (self.applied, self.hash) = (position, stamp.hash);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
-    /// Carries out an entry that is not a [`GroupEntry`](super::GroupEntry). A new leader's first is empty.
+    /// Carries out an entry that is not a [`GroupEntry`]. A new leader's first is empty.
     pub fn apply_writes(
         &mut self,
         (group, disk): (GroupId, &impl Disk),

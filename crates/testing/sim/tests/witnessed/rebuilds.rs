@@ -124,7 +124,8 @@ fn a_move_whose_newcomer_is_lost_removes_neither_survivor() {
         cluster.heal();
         cluster.run(0.1);
         cluster.rebuild(lost);
-        cluster.until(|cluster| survivors.chars().all(|name| has_voters(cluster, name, SHARD, survivors)));
+        cluster.until(|cluster| cluster.at('c').host.membership(SHARD).is_joint());
+        cluster.until(|cluster| survivors.chars().all(|name| has_voters(cluster, name, SHARD, "abc")));
         cluster.commit("y");
     }
 }

@@ -103,12 +103,10 @@ fn nor_does_its_node_serve_a_shard_that_the_others_have_split_off() {
     }
 }
 
-#[test]
-fn a_snapshot_of_a_history_that_parted_within_a_term_replaces_no_replica() {
-    let mut cluster = Cluster::form_with(3, short_logs());
+/// All but `c` are reverted with their memory to before `lost`, and go on in the same term until their logs are cut.
+fn part_within_a_term(mut cluster: Cluster, lost: impl Fn(&mut Cluster)) -> Cluster {
     let (memories, witnesses) = (['a', 'b'].map(|it| (it, cluster.memory(it))), cluster.witnesses.clone());
-    cluster.commit("x");
-    cluster.run(0.5);
+    lost(&mut cluster);
     memories.into_iter().for_each(|(name, memory)| cluster.revert(name, memory));
     (cluster.witnesses, cluster.in_flight) = (witnesses, Vec::new());
     (cluster.history, cluster.unchecked) = ([(SHARD, Vec::new())].into(), Some('c'));
@@ -117,9 +115,45 @@ fn a_snapshot_of_a_history_that_parted_within_a_term_replaces_no_replica() {
         cluster.commit(word);
         cluster.run(5.0);
     }
+    // A lineage has the hashes of its latest entries in any case.
+    (0..4200).for_each(|number| cluster.commit(&number.to_string()));
+    cluster.run(5.0);
+    cluster
+}
+
+#[test]
+fn a_history_that_parted_within_a_term_neither_replaces_nor_deletes_a_replica() {
+    let meanwhiles: [fn(&mut Cluster); 3] = [
+        |_| {},
+        |cluster| "abc".chars().for_each(|name| cluster.restart(name)),
+        |cluster| cluster.change(SHARD, ChangeKind::Drop(node('c'))),
+    ];
+    // The lost history ends before the other notes that `c` is absent, or after.
+    for (words, meanwhile) in [3, 1, 1].into_iter().zip(meanwhiles) {
+        let mut cluster = part_within_a_term(Cluster::form_with(3, short_logs()), |cluster| {
+            ["x", "xx", "xxx"][..words].iter().for_each(|word| cluster.commit(word));
+            cluster.run(0.5);
+        });
+        meanwhile(&mut cluster);
+        cluster.heal();
+        cluster.run(10.0);
+        assert!(cluster.holds('c', SHARD, "x"), "the only copy is overwritten");
+    }
+}
+
+#[test]
+fn nor_does_it_replace_an_absent_replica_that_came_back_only_for_a_moment() {
+    let mut cluster = Cluster::form_with(3, short_logs());
+    cluster.only("ab123", "123");
+    cluster.run(2.0);
+    let mut cluster = part_within_a_term(cluster, |cluster| {
+        cluster.commit("x");
+        cluster.heal();
+        cluster.until(|cluster| cluster.holds('c', SHARD, "x"));
+    });
     cluster.heal();
     cluster.run(10.0);
-    tollgate_known_bug::known_bug("fork-within-a-term", "the only copy", || {
+    tollgate_known_bug::known_bug("fork-during-an-absence", "the only copy", || {
         assert!(cluster.holds('c', SHARD, "x"), "the only copy is overwritten")
     });
 }
