@@ -21,7 +21,7 @@ Only a node's view listed the revoked names. So a node that had been down or cut
 ## Options that we rejected without building them
 
 - A lease, as for tokens. A process needs its peers to get one, so it cannot refuse them while it has none.
-- Waiting for a store at every start. No process could then restart during an outage of the archive, through which payments must go on. That [leaves a gap](../open-bugs/removal-unknown-without-the-archive.md).
+- Waiting for a store at every start. No process could then restart during an outage of the archive, through which payments must go on. That [left a gap](removal-unknown-without-the-archive.md).
 
 ## A false lead
 

@@ -28,10 +28,10 @@ async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) 
     let api_listener = listen("api_listen", config.api_listen()).await?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
     let stores = config.store_openers()?;
-    identity.revoke(revoked_in_archive(&stores, Some(cluster)).await);
+    let revoked = revoked_in_archive(&stores, Some(cluster)).await;
     let (data_dir, founding_data) = (config.data_dir.clone(), config.founding_data.clone());
     let incarnation = tollgate_topology::Incarnation(rand::random());
-    let settings = WitnessConfig { cluster, incarnation, data_dir, founding_data, stores };
+    let settings = WitnessConfig { cluster, incarnation, data_dir, founding_data, stores, revoked };
     let witness = WitnessServer::start(settings, identity.clone(), peer_listener)?;
     let probes = server_without_ledger(config, &identity, witness.routes());
     tokio::spawn(probes.serve(api_listener, std::future::pending()));

@@ -2,6 +2,7 @@
 //!
 //! Each part is built from those before it, so none can reach a later one. Only this file sees them all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -38,6 +39,8 @@ pub struct Member {
     pub identity: Identity,
     pub credentials: Credentials,
     pub storage: Storage,
+    /// The removed names that it has [learnt of](crate::removals::learn), which its view may lack.
+    pub revoked: BTreeSet<String>,
 }
 
 /// What is needed to serve clients, and to stop.
@@ -108,7 +111,8 @@ impl<'a> Parts<'a> {
         peer_listener: TcpListener,
         links: &Handle,
     ) -> Result<Self> {
-        let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, .. } = member;
+        let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, revoked, .. } =
+            member;
         let (incarnation, ledger) = (Incarnation(rand::random()), genesis.ledger.id);
         upkeep::trust(&identity, &view);
         let is_founding = view.version == 0;
@@ -188,6 +192,7 @@ impl<'a> Parts<'a> {
                 askers.post_mark_reply(it)
             })
         };
+        witnesses.revoke(revoked);
         let meters = Arc::new(Meters::default());
         Ok(Self {
             admission: Arc::new(Admission::new(

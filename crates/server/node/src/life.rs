@@ -137,7 +137,7 @@ async fn start(
             let request = JoinRequest { token: data_dir.join_token(&profile)?, profile, discards };
             // A removed node may be among the seeds. The epoch is a guess until the cluster has answered.
             let caller = Identity::new(&credentials)?;
-            caller.revoke(revoked_in_archive(&config.store_openers()?, None).await);
+            caller.revoke(revoked_in_archive(&config.store_openers()?, None).await.unwrap_or_default());
             let join_info = join(&caller, from, &config.seeds, request, &starting, &reason).await?;
             // Not before, since the directory admits the node only if its groups can do without the data.
             if discards.is_some() {
@@ -159,13 +159,14 @@ async fn start(
     }
 
     let cluster = ClusterId { ledger: join_info.genesis.ledger.id, epoch: join_info.genesis.epoch };
-    let revoked = revoked_in_archive(&config.store_openers()?, Some(cluster)).await;
+    let waiting = || Starting::serve(config, &identity, &api_listener, api_runtime.handle());
+    let revoked = crate::removals::learn(config, &identity, (cluster, &join_info.view), waiting).await?;
     if revoked.contains(&identity.certificate().name) {
         process::die(crate::upkeep::REMOVED);
     }
-    identity.revoke(revoked);
+    identity.revoke(revoked.clone());
 
-    let member = Member { join_info, identity, credentials, storage };
+    let member = Member { join_info, identity, credentials, storage, revoked };
     Ok((assemble(config, threads, member, peer_listener, api_runtime.handle()).await?, api_listener))
 }
 

@@ -13,16 +13,50 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_directory::{NodeRecord, View};
 use tollgate_operator::Removals;
-use tollgate_witness::{ClusterId, REVOCATIONS_FORMAT, StoreOpener, WitnessClient, revoked_in_archive};
+use tollgate_pki::Identity;
+use tollgate_witness::{
+    ClusterId, REVOCATIONS_FORMAT, StoreOpener, WitnessClient, revoked_at_witness, revoked_in_archive,
+};
 
 use crate::peer_call::Wanted;
 use crate::peer_views::{self, PeerViews};
+use crate::{config::NodeConfig, starting::Starting, upkeep::witness_addresses};
 
 /// A node hears of a removal within a second, and saves it within another. A witness's copy takes a third.
 const SPREAD_WITHIN: Duration = Duration::from_secs(8);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const CALLS_AT_ONCE: usize = 128;
+
+/// Waits until a store, or as many witnesses as a commit needs, have told a node that starts which names are revoked.
+pub async fn learn(
+    config: &NodeConfig,
+    identity: &Identity,
+    (cluster, view): (ClusterId, &View),
+    begin_waiting: impl Fn() -> anyhow::Result<Starting>,
+) -> anyhow::Result<BTreeSet<String>> {
+    let (stores, mut waiting) = (config.store_openers()?, None);
+    let needed = view.witnesses.trios().values().next().map_or(0, |trio| trio.len() / 2 + 1);
+    loop {
+        let archived = revoked_in_archive(&stores, Some(cluster)).await;
+        if archived.is_some() || !view.format.uses(REVOCATIONS_FORMAT) {
+            return Ok(archived.unwrap_or_default());
+        }
+        let ask = async |witness| revoked_at_witness(identity, config.peer_ip(), cluster, &witness).await;
+        let lists = Vec::from_iter(join_all(witness_addresses(view).map(ask)).await.into_iter().flatten());
+        if lists.len() >= needed {
+            return Ok(lists.into_iter().flatten().collect());
+        }
+        if waiting.is_none() {
+            let reason = format!(
+                "waits for a store of the archive, or {needed} witnesses, to say which machines are removed"
+            );
+            tracing::warn!("this node {reason}");
+            waiting.insert(begin_waiting()?).explain(reason);
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
 
 pub struct RemovalCheck {
     pub peers: Arc<PeerViews>,
@@ -43,8 +77,9 @@ impl Removals for RemovalCheck {
             self.witnesses.revoke(revoked.clone());
             let deadline = Instant::now() + SPREAD_WITHIN;
             loop {
-                let is_archived =
-                    revoked_in_archive(&self.stores, Some(self.cluster)).await.is_superset(&revoked);
+                let is_archived = revoked_in_archive(&self.stores, Some(self.cluster))
+                    .await
+                    .is_some_and(|it| it.is_superset(&revoked));
                 let unaware = self.unaware(&view, is_archived).await;
                 let is_late = Instant::now() >= deadline;
                 if unaware.is_empty() && (is_archived || self.stores.is_empty() || is_late) {

@@ -104,17 +104,21 @@ impl ViewFollower {
         }
         view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
-        self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
-            id: it.id,
-            name: it.profile.name.clone(),
-            address: it.profile.peer_address.clone(),
-        }));
+        self.witnesses.set_addresses(witness_addresses(view));
         trust(&self.identity, view);
         if view.format.uses(REVOCATIONS_FORMAT) {
             self.witnesses.revoke(view.revoked_names().map(String::from).collect());
         }
         self.access.update_keyring(view);
     }
+}
+
+pub fn witness_addresses(view: &View) -> impl Iterator<Item = WitnessAddress> {
+    view.witnesses.present().map(|it| WitnessAddress {
+        id: it.id,
+        name: it.profile.name.clone(),
+        address: it.profile.peer_address.clone(),
+    })
 }
 
 /// Tells the peer port which certificates are revoked, and which may speak for each node ID.

@@ -73,6 +73,7 @@ async fn witness(folder: &Path, nodes: u32) -> Result<()> {
         data_dir: folder.into(),
         founding_data: folder.into(),
         stores: Vec::new(),
+        revoked: Some(Default::default()),
     };
     let _server =
         WitnessServer::start(config, Identity::new(&authority.issue_witness("w", &[], expires)?)?, listener)?;

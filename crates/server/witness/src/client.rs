@@ -39,6 +39,22 @@ pub struct WitnessAddress {
     pub address: String,
 }
 
+impl WitnessAddress {
+    pub(crate) async fn dial(
+        &self,
+        identity: &Identity,
+        from: IpAddr,
+        cluster: ClusterId,
+    ) -> io::Result<ChannelReader> {
+        let reader = Channel::dial(identity, from, &self.address, Role::Witness, cluster).await?;
+        // One process must never fill two seats.
+        match &reader.channel.peer.name {
+            shown if *shown != self.name => Err(io::Error::other(format!("{shown} answers at its address"))),
+            _ => Ok(reader),
+        }
+    }
+}
+
 /// What a node has sent to witnesses since it started.
 #[derive(Debug, Clone, Copy)]
 pub struct Sent {
@@ -218,7 +234,7 @@ impl Line {
         let (mut pause, mut patience) = (Duration::ZERO, FIRST_PATIENCE);
         loop {
             self.is_wanted.notified().await;
-            let error = match self.dial(&caller).await {
+            let error = match self.witness.dial(&caller.identity, caller.from, caller.cluster).await {
                 Ok(reader) => {
                     if !std::mem::take(&mut pause).is_zero() {
                         tracing::info!("reached the witness {name}");
@@ -241,17 +257,6 @@ impl Line {
             };
             _ = self.news.send_replace(Err((error.kind(), error.to_string())));
             sleep(pause).await;
-        }
-    }
-
-    async fn dial(&self, Caller { identity, from, cluster, .. }: &Caller) -> io::Result<ChannelReader> {
-        let reader = Channel::dial(identity, *from, &self.witness.address, Role::Witness, cluster).await?;
-        // One process must never fill two seats.
-        match &reader.channel.peer.name {
-            shown if *shown != self.witness.name => {
-                Err(io::Error::other(format!("{shown} answers at its address")))
-            }
-            _ => Ok(reader),
         }
     }
 

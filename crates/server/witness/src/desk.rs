@@ -4,17 +4,19 @@
 //! It shares its thread with the readers of the channels, and blocks it during a sync. The next batch gathers in the sockets
 //! meanwhile, and the readers have all run by the time that this task runs again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, time::Instant};
 
 use anyhow::Context;
 use tokio::sync::{mpsc, oneshot};
 use tollgate_mesh::{Channel, Messages};
-use tollgate_pki::Identity;
+use tollgate_pki::{Certificate, Identity, Role};
 use tollgate_witness_rules::{Gathering, MarkReply, Witness};
 
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
+use crate::hearing::Hearing;
 use crate::revoked::REVOCATIONS_FORMAT;
 use crate::uncopied::Uncopied;
 use crate::wire::{Reply, Request, WitnessStatus};
@@ -37,6 +39,8 @@ pub struct Desk {
     identity: Identity,
     /// How many of the witness's revoked names the identity has been given.
     refused: usize,
+    /// Set until it knows which nodes are removed.
+    pub(crate) hearing: Option<Hearing>,
     pub(crate) copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
     started: Instant,
@@ -79,6 +83,7 @@ impl Desk {
         identity.revoke(witness.revoked().clone());
         let desk = Self {
             refused: 0,
+            hearing: None,
             witness,
             disk,
             uncopied,
@@ -104,12 +109,15 @@ impl Desk {
             for job in jobs.drain(..) {
                 match job {
                     Job::Visit(visitor) => visits.push(visitor(&mut self)),
-                    Job::Request(channel, request) => match (self.answer(request)?, replies.last_mut()) {
-                        (reply, Some((last, messages))) if Arc::ptr_eq(last, &channel) => {
-                            messages.push(&reply)
+                    Job::Request(channel, request) => {
+                        let Some(request) = self.screen(&channel.peer, request) else { continue };
+                        match (self.answer(request)?, replies.last_mut()) {
+                            (reply, Some((last, messages))) if Arc::ptr_eq(last, &channel) => {
+                                messages.push(&reply)
+                            }
+                            (reply, _) => replies.push((channel, Messages::of(&reply))),
                         }
-                        (reply, _) => replies.push((channel, Messages::of(&reply))),
-                    },
+                    }
                 }
             }
             let may_pause = !std::mem::take(&mut has_paused) && self.witness.has_unsynced();
@@ -148,6 +156,32 @@ impl Desk {
             disk_written_bytes: self.written_bytes + self.copies.written_bytes(),
             packets_sent: self.packets_sent,
         }
+    }
+
+    pub(crate) fn end_hearing(&mut self, revoked: BTreeSet<String>) {
+        self.witness.revoke(revoked);
+        self.hearing = None;
+    }
+
+    /// What is left of a request whose sender is, or may be, removed.
+    fn screen(&mut self, peer: &Certificate, request: Request) -> Option<Request> {
+        if peer.role == Role::Operator {
+            return Some(request);
+        } else if self.witness.revoked().contains(&peer.name) {
+            return None;
+        }
+        let Some(hearing) = &mut self.hearing else { return Some(request) };
+        let (revoked, harmless) = match &request {
+            Request::Marks(_) => (hearing.hear(&peer.name, &BTreeSet::new()), None),
+            // With no names, it is the question of a node that does not know either.
+            Request::Revoke(names) if !names.is_empty() => {
+                (hearing.hear(&peer.name, names), Some(Request::Revoke(BTreeSet::new())))
+            }
+            _ => return Some(request),
+        };
+        let Some(revoked) = revoked else { return harmless };
+        self.end_hearing(revoked);
+        Some(request)
     }
 
     fn answer(&mut self, request: Request) -> io::Result<Reply> {

@@ -1,5 +1,6 @@
 //! Starts a witness's parts, and admits its callers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, path::PathBuf, time::Duration};
 
@@ -14,7 +15,7 @@ use tollgate_witness_rules::{Witness, WitnessId, WitnessStart};
 use crate::copies::{self, CopyFigures, StoreOpener};
 use crate::desk::{Desk, DeskQueue};
 use crate::wire::{ClusterId, Request};
-use crate::{disk::Disk, probes::Probes, uncopied::Uncopied};
+use crate::{disk::Disk, hearing::Hearing, probes::Probes, revoked::await_archive, uncopied::Uncopied};
 
 /// A witness does not know its ID. Each node puts that in, from the name that the witness has proved to it.
 const UNKNOWN_ID: WitnessId = WitnessId(0);
@@ -29,6 +30,8 @@ pub struct WitnessConfig {
     pub founding_data: PathBuf,
     /// The stores of the archive. A cluster that discards its payments has none.
     pub stores: Vec<StoreOpener>,
+    /// What [those show](crate::revoked_in_archive), as read after the peer port was bound.
+    pub revoked: Option<BTreeSet<String>>,
 }
 
 /// Dropping it stops the witness.
@@ -41,7 +44,7 @@ pub struct WitnessServer {
 impl WitnessServer {
     /// Marks get a thread of their own. The copies in the archive are kept on the current runtime.
     pub fn start(config: WitnessConfig, identity: Identity, listener: TcpListener) -> Result<Self> {
-        let (WitnessConfig { cluster, incarnation, data_dir, founding_data, stores }, certificate) =
+        let (WitnessConfig { cluster, incarnation, data_dir, founding_data, stores, revoked }, certificate) =
             (config, identity.certificate());
         certificate.check_role(Role::Witness)?;
         let (disk, records) = Disk::open(&data_dir, &founding_data, cluster, &certificate.name)
@@ -52,9 +55,23 @@ impl WitnessServer {
         let witness = Witness::start(start, records);
         let uncopied = Uncopied::open(&data_dir, copies::needs_no_copy(&witness))
             .with_context(|| format!("cannot use {}", data_dir.display()))?;
-        let (desk, queue) = Desk::new(witness, disk, uncopied, identity.clone(), figures.clone());
+        let (mut desk, queue) = Desk::new(witness, disk, uncopied, identity.clone(), figures.clone());
 
         let ((end, ended), stop) = (oneshot::channel(), CancellationToken::new());
+        if let Some(revoked) = revoked {
+            desk.end_hearing(revoked.clone());
+            identity.revoke(revoked);
+        } else {
+            tracing::warn!(
+                "this witness takes no marks until a store or two nodes have said which nodes are removed"
+            );
+            desk.hearing = Some(Hearing::default());
+            tokio::spawn(stop.clone().run_until_cancelled_owned(hear_archive(
+                stores.clone(),
+                cluster,
+                queue.clone(),
+            )));
+        }
         let serving = serve(desk, queue.clone(), cluster, identity, listener.into_std()?);
         let serving = stop.clone().run_until_cancelled_owned(serving);
         let run = || Builder::new_current_thread().enable_all().build()?.block_on(serving).unwrap_or(Ok(()));
@@ -89,6 +106,11 @@ impl WitnessServer {
         drop(self.stop);
         _ = self.ended.await;
     }
+}
+
+async fn hear_archive(stores: Vec<StoreOpener>, cluster: ClusterId, queue: DeskQueue) {
+    let revoked = await_archive(&stores, cluster).await;
+    queue.visit(|desk| desk.end_hearing(revoked)).await;
 }
 
 async fn serve(

@@ -5,11 +5,13 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tollgate_known_bug::known_bug_async;
+use tollgate_known_bug::known_bug;
 use tollgate_local::{LocalNode, Spec};
 use tollgate_mesh::{Channel, ChannelReader, Messages};
 use tollgate_pki::{Credentials, Identity, Role};
-use tollgate_witness::ClusterId;
+use tollgate_topology::{Incarnation, NodeId, WitnessId};
+use tollgate_witness::{ClusterId, WitnessAddress, WitnessClient};
+use tollgate_witness_rules::{Asker, MarkRequest};
 
 use crate::support::{PATIENCE, TestCluster, eventually};
 
@@ -18,12 +20,18 @@ const REFUSED: &str = "the certificate of node-4 is revoked";
 /// The fourth node holds no replica, and is dead. Somebody has its key.
 async fn cluster_and_leaked_key() -> (TestCluster, Identity) {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
-    let added = cluster.local.add_node().unwrap();
-    cluster.local.node_mut(added).set("role", "validator");
-    cluster.local.start().await.unwrap();
-    cluster.local.node_mut(added).kill();
-    let key = identity_of(cluster.local.node(added));
+    let key = leak_a_key(&mut cluster).await;
     (cluster, key)
+}
+
+async fn leak_a_key(cluster: &mut TestCluster) -> Identity {
+    let added = cluster.local.add_node().unwrap();
+    let node = cluster.local.node_mut(added);
+    node.set("role", "validator");
+    node.start().unwrap();
+    node.wait_until_ready().await.unwrap();
+    node.kill();
+    identity_of(node)
 }
 
 fn identity_of(process: &LocalNode) -> Identity {
@@ -160,22 +168,93 @@ async fn neither_a_node_that_missed_its_removal_nor_a_restore_speaks_to_a_witnes
     );
 }
 
+fn unmount_the_archive(cluster: &TestCluster) {
+    for store in cluster.local.archive_dirs() {
+        fs::rename(&store, store.with_extension("away")).unwrap();
+    }
+}
+
+/// Only the first witness runs, and the other processes are paused.
+fn start_a_witness_without_its_disk_and_the_archive(cluster: &mut TestCluster) {
+    cluster.local.processes().for_each(LocalNode::pause);
+    cluster.local.witness_mut(0).kill();
+    fs::remove_dir_all(cluster.local.witness(0).data_dir()).unwrap();
+    unmount_the_archive(cluster);
+    cluster.local.witness_mut(0).start().unwrap();
+}
+
+/// Whether the first witness answers a request for marks from a node that says that all the founders are revoked.
+async fn takes_marks_from(cluster: &TestCluster, key: &Identity) -> bool {
+    let (witness, id, (sender, replies)) =
+        (cluster.local.witness(0), WitnessId(1), std::sync::mpsc::channel());
+    let hello = ClusterId { ledger: cluster.ledger.id, epoch: 0 };
+    let client =
+        WitnessClient::new(key.clone(), Ipv4Addr::UNSPECIFIED.into(), hello, move |it| _ = sender.send(it));
+    client.set_addresses([WitnessAddress {
+        id,
+        name: witness.name.clone(),
+        address: witness.peer_address.to_string(),
+    }]);
+    client.revoke((0..3).map(|it| cluster.local.node(it).name.clone()).collect());
+    let asker = Asker { node: NodeId(4), lane: 0, incarnation: Incarnation(1) };
+    // A witness answers in order.
+    let ask = async || {
+        client.send(id, MarkRequest { asker, number: 1, slots: Vec::new() });
+        client.status(id).await.ok()
+    };
+    eventually("the witness's status", ask).await;
+    replies.try_recv().is_ok()
+}
+
 #[tokio::test]
 async fn a_witness_without_its_disk_and_the_archive_refuses_a_removed_node() {
     let (mut cluster, key) = cluster_and_leaked_key().await;
     remove(&cluster).await;
+    start_a_witness_without_its_disk_and_the_archive(&mut cluster);
+    assert!(!takes_marks_from(&cluster, &key).await, "the witness let it in");
+
+    cluster.local.processes().for_each(LocalNode::resume);
+    let is_refused =
+        async || dial(&cluster, &key, 0).await.err().filter(|it| it.to_string().contains(REFUSED));
+    eventually("a refusal", is_refused).await;
+    assert!(
+        dial(&cluster, &identity_of(cluster.local.node(0)), 0).await.is_ok(),
+        "it believed the removed node"
+    );
+}
+
+#[tokio::test]
+async fn a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    cluster.local.node_mut(2).kill();
+    remove(&cluster).await;
     cluster.local.cut_power();
-    fs::remove_dir_all(cluster.local.witness(0).data_dir()).unwrap();
-    cluster.local.archive_dirs().iter().for_each(|store| fs::remove_dir_all(store).unwrap());
-    cluster.local.witness_mut(0).start().unwrap();
-    let dial = async || {
-        let refusal = dial(&cluster, &key, 0).await.map(drop).expect_err("the witness let it in");
+    unmount_the_archive(&cluster);
+
+    cluster.local.node_mut(2).start().unwrap();
+    let (from, address) = (Ipv4Addr::UNSPECIFIED.into(), cluster.local.node(2).peer_address.to_string());
+    let call = async || {
+        let refusal = tollgate_mesh::call(&key, from, &address, &[]).await.expect_err("the node let it in");
         refusal.to_string().contains(REFUSED).then_some(())
     };
-    known_bug_async(
-        "removal-unknown-without-the-archive",
-        "the witness let it in",
-        eventually("a refusal", dial),
-    )
-    .await;
+    let start_the_witnesses = async {
+        let says_so =
+            async || cluster.local.node(2).log_tail(500).contains("which machines are removed").then_some(());
+        eventually("the node to wait", says_so).await;
+        (0..2).for_each(|witness| cluster.local.witness_mut(witness).start().unwrap());
+    };
+    tokio::join!(eventually("the node's refusal", call), start_the_witnesses);
+}
+
+#[tokio::test]
+async fn two_removed_nodes_cannot_vouch_for_each_other() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    let second = leak_a_key(&mut cluster).await;
+    eventually("the other removal", async || cluster.admin(0).remove("node-5").await.ok()).await;
+    remove(&cluster).await;
+    start_a_witness_without_its_disk_and_the_archive(&mut cluster);
+    let is_in = takes_marks_from(&cluster, &key).await || takes_marks_from(&cluster, &second).await;
+    known_bug("removal-known-to-nobody-in-reach", "let them in", || {
+        assert!(!is_in, "the witness let them in")
+    });
 }

@@ -100,6 +100,7 @@ impl Site {
             data_dir: self.data_dir(),
             founding_data,
             stores: stores.collect(),
+            revoked: Some(Default::default()),
         };
         // The port of a witness that has stopped is closed by another thread, or by a child that another test is starting.
         let mut listener = None;
