@@ -24,14 +24,11 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| Shards stop if one witness is down and another restarts, or if rival leaders have each marked one and the third restarts. | [entry](fixed-bugs/tied-marks.md) |
-| A voter with the longest log that reaches no witness binds a restarted partner. | [entry](decisions/breaking-witnesses.md) |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | No node repairs a damaged note, or the damaged `watermark` of a shard that is never idle. | `archive/src/mirrors/side_files.rs` |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
-| No replica is rebuilt amid its shard's split. | [manual](../docs/guarantees.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
 | On a small node, several tokens' parked payments can leave no room for one of 2,048 inputs. | [entry](fixed-bugs/wide-sweeps-fill-memory.md) |

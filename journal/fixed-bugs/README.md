@@ -95,6 +95,7 @@
 - [Replicas were deleted on the word of another history](fork-deletes-replicas.md)
 - [A fork in place of one store was believed, and its files were copied into the true store](fork-of-one-store.md)
 - [Nodes panicked when two histories of a shard met](fork-panics.md)
+- [A snapshot replaced a replica whose history had parted within one term](fork-within-a-term.md)
 - [A node on a fork of the archive called acked payments expired](forked-archive.md)
 - [A forked Python child hung for good](forked-python-child-hung.md)
 - [A losing fork's payments counted in shards that the true history had split off](forked-rows-in-a-split-shard.md)
@@ -185,6 +186,7 @@
 - [A replacement store passed its comparison with segments missing](new-store-passes-with-files-missing.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
+- [A witness that was added to mend an uneven trio formed a new trio](new-trio-beside-an-uneven-one.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
@@ -246,9 +248,11 @@
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
+- [`node rebuild` could not use a survivor that had stored its own removal](rebuild-after-a-stored-removal.md)
 - [`node rebuild` could not use a survivor that was being moved away](rebuild-amid-a-move.md)
 - [`node rebuild` believed a store that had no notes](rebuild-believes-a-store-without-notes.md)
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
+- [`node rebuild` amid a move removed one of two survivors](rebuild-removes-a-survivor.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
@@ -263,6 +267,7 @@
 - [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
+- [Without the archive, a process started unaware of a removal](removal-unknown-without-the-archive.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
 - [Witnesses let a removed node in](removed-node-is-let-in.md)
 - [Repeating a failed `revoke` revoked the name's new token](repeated-revoke-hits-a-new-token.md)

@@ -10,12 +10,13 @@
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
 - [Clones of every store pass for the archive](clones-of-every-store.md)
+- [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
 - [New payments wait behind a follower's read-back](follower-reads-back-first.md)
-- [A snapshot can replace a replica whose history parted within one term](fork-within-a-term.md)
+- [A snapshot can replace a replica that saw a lost history only for a moment](fork-during-an-absence.md)
 - [After a power cut, a shard that comes back late first reads all that was archived meanwhile](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
@@ -24,6 +25,7 @@
 - [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
 - [Without the archive, a process may start unaware of a removal](removal-unknown-without-the-archive.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
+- [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
@@ -32,3 +34,4 @@
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
+- [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)

@@ -287,3 +287,20 @@ fn an_abandonment_that_is_long_over_bars_no_rebuild() {
         assert!(is_rebuilt, "it is not rebuilt")
     });
 }
+
+#[test]
+fn a_replica_that_is_lost_amid_a_split_is_replaced_in_both_shards() {
+    for (lost, steps) in ['a', 'c'].into_iter().flat_map(|lost| (0..30).map(move |steps| (lost, steps))) {
+        let mut cluster = Cluster::form();
+        cluster.order('a', SHARD, ChangeKind::Split(UPPER.first()));
+        (0..steps).for_each(|_| cluster.step());
+        cluster.kill(&lost.to_string());
+        cluster.run(5.0);
+        for group in [SHARD, UPPER] {
+            // A leader that dies at once takes the split with it.
+            if (lost, group) != ('a', UPPER) || cluster.status('b', group).is_some() {
+                cluster.move_replicas(group, &format!("{lost}d"));
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# Shards stop if a witness restarts while another is down
+
+- **Outcome:** Not fixed. The one known cure lets a coin be spent twice.
+- **Test:** `a_witness_may_restart_beside_one_that_is_down` and `a_witness_may_restart_beside_rival_marks`, in the simulator's `witnessed` tests, which are expected to fail.
+- **Still open:** If one witness is down with no spare in its place, and another restarts, their shards wait for the first or for `witness abandon`. So does a shard whose [rival leaders have each marked one witness](../fixed-bugs/tied-marks.md), if the third restarts.
+
+Independent testers (models) found both. A restarted witness may have an old disk, so it counts only beside both others, until a roster names its new start.
+
+## The attempt that failed
+
+A note in shared memory could name the last start and its last write. A process that finds its disk to match would go on as that start. A reboot loses the note, and an old disk does not match it.
+
+But the note goes back with the machine. We played the rule in the simulator, in `a_witness_that_starts_on_a_reverted_machine_counts_as_restarted`. A witness's machine is copied with its memory while the process is stopped, as one might do before an upgrade. Later it is put back and the process is started, while one replica has an old disk and a zone is silent.
+
+| the witness that starts | result |
+| --- | --- |
+| is a new start, as today | The shard waits. |
+| goes on as the noted start | Two histories: "x" was acked, and "y" is committed in its place. |
+
+So the note turns "an old disk" into [a revert with memory](mark-in-one-store.md), which the fault model does not withstand. Nothing on the machine tells the two apart. An [earlier design](../fixed-bugs/restart-beside-a-reverted-machine.md) had such a note for replicas, and failed in the same way.
+
+A cure needs a counter that no snapshot takes back, raised before each reply. A store has one, but is not to be on the path of a payment.
