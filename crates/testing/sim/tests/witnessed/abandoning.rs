@@ -151,3 +151,19 @@ fn a_lone_replica_on_an_old_disk_does_not_pass_its_own_muster() {
     assert!(!cluster.commits_within(5.0, SHARD, "y"));
     assert_eq!(cluster.status('a', SHARD).unwrap().witnessing.unwrap().wait, Some(WitnessWait::OnlyVoter));
 }
+
+#[test]
+fn an_old_leaders_tail_stops_no_muster_once_its_successor_has_served() {
+    let mut cluster = Cluster::form();
+    cluster.store("x", ['a', 'a'], "");
+    cluster.elect('b', 'c');
+    cluster.only("bc123", "12");
+    cluster.until(|cluster| cluster.leaders(SHARD).contains(&'b'));
+    cluster.store("w", ['b', 'c'], "");
+    cluster.kill("12");
+    "abc".chars().for_each(|name| cluster.restart(name));
+    cluster.heal();
+    cluster.run(1.0);
+    cluster.abandon();
+    cluster.commit("y");
+}
