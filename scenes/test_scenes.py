@@ -1,4 +1,4 @@
-"""Plays each scene, which must show its bug. A scene exits 1 if it does, 0 if not, and 2 if it could not be set."""
+"""Plays each scene, which must show its bug while that is open. A scene exits 1 if it does, 0 if not, and 2 if it could not be set."""
 
 import subprocess
 import sys
@@ -13,10 +13,10 @@ MOST_SECONDS = 400
 SHOWN = "the scene shows that"
 
 
-def play(scene):
+def play(scene: str, tries: int = TRIES) -> None:
     script, *words = scene.split()
     command = ["timeout", "--kill-after=20", str(MOST_SECONDS), sys.executable]
-    for _ in range(TRIES):
+    for _ in range(tries):
         played = subprocess.run(
             [*command, Path(__file__).with_name(f"{script}.py"), *words],
             stdin=subprocess.DEVNULL,
@@ -35,9 +35,11 @@ def test_newest_disks_after_a_backup():
         play("newest_disks_after_a_backup")
 
 
-def test_node_with_a_bad_link_keeps_leading():
-    with known_bug("node-with-a-bad-link-keeps-leading", SHOWN):
-        play("narrow_node_keeps_leading")
+@pytest.mark.parametrize("kbit", [6000, 3000])
+def test_a_node_with_a_narrow_link_gives_way(kbit: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
+    monkeypatch.setenv("KBIT", str(kbit))
+    play("narrow_node_keeps_leading", tries=1)
 
 
 def test_follower_reads_back_first():

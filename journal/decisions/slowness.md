@@ -118,6 +118,8 @@ It takes the median of the last five, so that a single stall changes nothing. Th
 because a slow node looks well as soon as its work has gone elsewhere. A node is **clearly slower** than another if its
 slowness is over 1.5 times the other's, plus 1.5 ms. So nothing moves when all are slow.
 
+[A bad link](../fixed-bugs/node-with-a-bad-link-keeps-leading.md) adds 100 ms.
+
 | who uses it | how it travels | what they do |
 | --- | --- | --- |
 | clients | in each batch of answers | They count it in when they choose an endpoint. |

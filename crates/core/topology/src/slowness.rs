@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// How late a node's threads run, plus how long its log takes to sync, in microseconds.
+/// How late a node's threads run, plus how long its log takes to sync, plus a fixed time for a bad link, in microseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Slowness(pub u32);
 
@@ -27,11 +27,13 @@ pub struct OwnSlowness {
     pub present: Slowness,
     /// What it tells others. It rises at once and fades slowly.
     pub stated: Slowness,
+    /// Its links to all its partners are lossy or full just now. Both figures count that in.
+    pub has_bad_link: bool,
 }
 
 impl OwnSlowness {
     pub const fn steady(slowness: Slowness) -> Self {
-        Self { present: slowness, stated: slowness }
+        Self { present: slowness, stated: slowness, has_bad_link: false }
     }
 }
 

@@ -10,6 +10,7 @@
 //! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
 //! - The busy nodes of a large grid keep their rounds to one `timetable`.
+//! - A node times `round_trips` to its partners, to learn whether its own link is bad.
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
 //! repeat what still matters.
@@ -36,6 +37,7 @@ mod port;
 mod receive;
 mod relay;
 mod round;
+mod round_trips;
 mod stats;
 mod timetable;
 mod waiting_room;
@@ -179,6 +181,19 @@ impl Mesh {
         let mut condition = self.hub.condition.lock();
         (condition.lateness, condition.is_starved) = (lateness, is_starved);
         is_starved
+    }
+
+    /// Probes the direct links to these nodes, and returns whether this node's own link is lossy or full. Call it a few times a second.
+    pub fn probe_links(&self, partners: impl IntoIterator<Item = NodeId>) -> bool {
+        let (table, mut batch, now) = (self.hub.peer_table(), self.batch(), self.hub.now());
+        let mut qualities = Vec::new();
+        for peer in partners.into_iter().filter_map(|node| table.peers.get(&node)) {
+            if peer.round_trips.lock().begin_probe(now) {
+                batch.signal(frame::FrameKind::Probe, peer.node, peer.node);
+            }
+            qualities.push(peer.round_trips.lock().quality(now));
+        }
+        round_trips::is_own_link_bad(&qualities)
     }
 
     /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.

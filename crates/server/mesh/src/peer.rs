@@ -9,6 +9,7 @@ use tollgate_topology::{NodeId, Now};
 
 use crate::{
     condition::Condition, frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths,
+    round_trips::RoundTrips,
 };
 
 /// An outbox takes no further message once it holds this much.
@@ -26,6 +27,7 @@ const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 pub struct Peer {
     pub node: NodeId,
     pub paths: Paths,
+    pub round_trips: Mutex<RoundTrips>,
     /// What the peer said of itself in its last packet, and when that came.
     condition: Mutex<(Condition, Now)>,
     state: Mutex<PeerState>,
@@ -77,7 +79,13 @@ pub enum Flush {
 
 impl Peer {
     pub fn new(node: NodeId) -> Self {
-        Self { node, paths: Paths::default(), condition: Mutex::default(), state: Mutex::default() }
+        Self {
+            node,
+            paths: Paths::default(),
+            round_trips: Mutex::default(),
+            condition: Mutex::default(),
+            state: Mutex::default(),
+        }
     }
 
     pub fn last_heard(&self) -> (Condition, Now) {

@@ -1,6 +1,6 @@
 //! The receive path: reads frames from a link, and delivers them to the handler or relays them.
 
-use std::{convert::Infallible, io, mem, pin::pin, sync::Arc};
+use std::{convert::Infallible, io, mem, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::{
@@ -116,6 +116,11 @@ fn sort(
                 });
             }
             (FrameKind::Probe, Some(_)) => batch.signal(FrameKind::Echo, peer, from),
+            (FrameKind::Echo, Some(writer)) if from == peer => {
+                let own = Duration::from(hub.condition.lock().lateness);
+                let lateness = own + Duration::from(writer.condition().lateness);
+                writer.round_trips.lock().echoed(hub.now(), lateness);
+            }
             (FrameKind::Echo, Some(writer)) => {
                 if let Some(silence) = writer.paths.echoed(hub.now(), peer) {
                     hub.echo_timeout.note(silence);

@@ -295,7 +295,14 @@ impl<'a> Parts<'a> {
             });
         }
         process::spawn("slowness".into(), move || {
-            slowness::measure(&shared.storage, &shared.meters, &shared.mesh, &shared.lanes)
+            slowness::measure(
+                shared.id,
+                &shared.view,
+                &shared.storage,
+                &shared.meters,
+                &shared.mesh,
+                &shared.lanes,
+            )
         });
     }
 

@@ -21,6 +21,7 @@
 mod address;
 mod as_witness;
 mod assembly;
+mod bad_link;
 mod catching_up;
 pub mod config;
 mod confirmation;

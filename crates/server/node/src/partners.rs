@@ -1,7 +1,6 @@
 //! Checking that this node can reach each voter with which it shares a group.
 //!
-//! The mesh cannot tell. Two followers have no link until one of them campaigns, and a link that the other end has dialled
-//! works whatever that end's address is.
+//! The mesh cannot tell. A link that the other end has dialled works whatever that end's address is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -79,7 +78,7 @@ impl PartnerCheck {
     }
 }
 
-fn partners(view: &View, me: NodeId) -> Vec<&NodeRecord> {
+pub fn partners(view: &View, me: NodeId) -> Vec<&NodeRecord> {
     let own = view.routes().filter(|route| route.membership.voters().any(|voter| voter.node == me));
     let ids = BTreeSet::from_iter(own.flat_map(|route| route.membership.voters()).map(|voter| voter.node));
     ids.into_iter()

@@ -8,6 +8,7 @@
 //! - how long the log takes to sync, counting a sync that has not ended.
 //!
 //! None is the length of a queue of requests, so they depend little on the load until the processors are full.
+//! A [bad link](crate::bad_link) adds a fixed time.
 
 use std::collections::VecDeque;
 use std::mem::replace;
@@ -19,9 +20,10 @@ use tollgate_admission::Meters;
 use tollgate_mesh::Mesh;
 use tollgate_process::die;
 use tollgate_storage::{Storage, StorageStats};
-use tollgate_topology::{OwnSlowness, Slowness};
+use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
-use crate::{config::NETWORK_THREAD, lanes::Lanes};
+use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::Lanes};
+use crate::{partners::partners, view::SharedView};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -41,13 +43,20 @@ const LONGEST_TURN: Duration = Duration::from_secs(120);
 const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
 
 /// Runs on a thread of its own until the process ends. It ends the process if the log or a lane hangs.
-pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
+pub fn measure(
+    id: NodeId,
+    view: &SharedView,
+    storage: &Storage,
+    meters: &Meters,
+    mesh: &Mesh,
+    lanes: &Lanes,
+) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
     // Each thread sets its own name, and some were only just started.
     std::thread::sleep(WINDOW);
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
-    let mut is_starved = false;
+    let (mut is_starved, mut bad_link, started) = (false, BadLinkMemory::default(), Instant::now());
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = storage.totals();
@@ -75,14 +84,20 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
-        let slowness = Slowness::from(stated);
+        let has_bad_link = mesh.probe_links(partners(&view.current(), id).iter().map(|it| it.id));
+        let of_link = bad_link.added_slowness(started.elapsed(), has_bad_link);
+        let slowness = Slowness::from(stated + of_link);
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         let lane_us = meters.lane_wait_us.load(Relaxed);
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");
         meters.is_starved.store(is_starved, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
         mesh.set_slowness(slowness);
-        lanes.set_slowness(OwnSlowness { present: present.into(), stated: slowness });
+        lanes.set_slowness(OwnSlowness {
+            present: (present + of_link).into(),
+            stated: slowness,
+            has_bad_link,
+        });
     }
 }
 

@@ -12,6 +12,8 @@
 //! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
 //! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
 //!
+//! A handover may never get through a bad link. Such a leader steps down instead, if its quicker followers are a majority.
+//!
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
 //! planner evens out the leaderships again.
 
@@ -24,6 +26,7 @@ use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, Slowness};
 
 use super::leadership::Leadership;
 use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LEADER_MEMORY};
+use crate::timeouts::{LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
 use crate::{disk::Disk, io::HostContext};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
@@ -56,6 +59,9 @@ pub(super) struct MemberSlowness {
     slow_commits_until: Now,
     /// The last term that it has won.
     won_term: u64,
+    /// Set while this replica leads and its node's link is bad.
+    bad_link_since: Option<Now>,
+    stands_aside_until: Now,
 }
 
 impl MemberSlowness {
@@ -149,6 +155,30 @@ impl MemberSlowness {
         }
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
         (own?.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER).then_some(quickest)
+    }
+
+    pub fn stands_aside(&self, now: Now) -> bool {
+        now < self.stands_aside_until
+    }
+
+    /// Returns whether a `leader` must step down because of its link.
+    pub fn tick_link<D: Disk>(
+        &mut self,
+        io: &HostContext<D>,
+        group: GroupId,
+        leader: Option<Leadership<D>>,
+    ) -> bool {
+        let Some((leader, own)) = leader.zip(io.slowness).filter(|_| io.has_bad_link) else {
+            self.bad_link_since = None;
+            return false;
+        };
+        let quicker = self.quicker_followers(group, &leader, own);
+        let must_step_down = io.now >= *self.bad_link_since.get_or_insert(io.now) + LEAD_ON_BAD_LINK_FOR
+            && leader.membership.has_quorum(|node| quicker.iter().any(|it| it.node == node));
+        if must_step_down {
+            self.stands_aside_until = io.now + STAND_ASIDE_FOR;
+        }
+        must_step_down
     }
 
     /// Returns the follower to which a `leader` should now hand over.

@@ -152,6 +152,23 @@ async fn on_a_narrow_link_a_small_message_overtakes_other_traffic() {
 }
 
 #[tokio::test]
+async fn a_node_finds_its_link_bad_while_that_is_full() {
+    let (_, [a, b, c]) = cluster(MeshRouting::Direct).await;
+    b.proxy.narrow();
+    a.reach(&b, REPLICATION).await;
+    assert!(!a.mesh.probe_links([b.id]));
+    until("the link counts as bad", || {
+        let is_bad = a.mesh.probe_links([b.id]);
+        a.send(&b, REPLICATION, &vec![0; 1 << 20]);
+        b.take_messages();
+        is_bad
+    })
+    .await;
+    assert!(!a.mesh.probe_links([b.id, c.id]), "one bad link may be the fault of its other end");
+    until("the link counts as good", || !a.mesh.probe_links([b.id])).await;
+}
+
+#[tokio::test]
 async fn a_stranger_is_answered_at_the_address_that_it_gave() {
     let (authority, [a]) = cluster(MeshRouting::Direct).await;
     let stranger = MeshTestNode::start(&authority, LEDGER, 9, MeshRouting::Direct).await;

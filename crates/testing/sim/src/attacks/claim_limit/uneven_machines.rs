@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_payment::ClientRequest;
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
 use super::{leader, run};
@@ -11,7 +12,8 @@ use crate::server::SimInput;
 const USUAL_US: u32 = 2_000;
 
 fn set_slowness(script: &mut AttackScript, node: NodeId, present_us: u32, stated_us: u32) {
-    let slowness = OwnSlowness { present: Slowness(present_us), stated: Slowness(stated_us) };
+    let slowness =
+        OwnSlowness { present: Slowness(present_us), stated: Slowness(stated_us), has_bad_link: false };
     script.world.feed_all(script.server(node), || SimInput::Slowness(slowness));
 }
 
@@ -114,5 +116,20 @@ fn while_commits_are_slow_the_planner_is_kept_from_a_slightly_slower_voter() {
             script.pay(first);
             assert_eq!(slow_voters(script, first), expected);
         }
+    });
+}
+
+/// As on a full link, the followers are heard, but acknowledge the last entry only after the handover has timed out.
+#[test]
+fn a_leader_with_a_bad_link_steps_down_if_its_handover_fails() {
+    with_members(|script, [first, second, third]| {
+        let until = super::now(script) + Duration::from_millis(1_450);
+        [second, third].into_iter().for_each(|follower| script.stall_log(follower, until));
+        let payment = script.new_mint();
+        script.ask(first, ClientRequest::Submit(payment));
+        let slowness = OwnSlowness { has_bad_link: true, ..Duration::from_millis(102).into() };
+        script.world.feed_all(script.server(first), || SimInput::Slowness(slowness));
+        let has_moved = |script: &AttackScript| script.leads(second) || script.leads(third);
+        script.expect_within(Duration::from_secs(3), "another leader", has_moved);
     });
 }

@@ -1,0 +1,114 @@
+//! Times round trips to a node's partners, and tells whether its own link to the network is bad.
+//!
+//! Loss and a lack of bandwidth both show as late echoes. One slow link could be the fault of either end, so a node blames itself
+//! only if it has no good one. An outage makes one echo late, however long it lasts, and so does not count.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tollgate_topology::Now;
+
+/// An echo is late if it takes this much longer than the link's quickest. TCP needs twice that to resend a lone packet.
+const LATE_AFTER: Duration = Duration::from_millis(100);
+/// A round trip may also take this many times as long as the two nodes' threads wait for a processor, which is counted elsewhere.
+const WAITS_PER_TRIP: u32 = 4;
+/// A link is bad if so many of its last echoes were late.
+const LATE_ECHOES: usize = 3;
+const ECHOES: usize = 16;
+/// A probe has no number, so the next is sent only when it has been answered, or after this long.
+const PROBE_LOST_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkQuality {
+    Good,
+    Bad,
+    /// The peer may be down.
+    Silent,
+}
+
+/// Those of the direct link to one peer.
+#[derive(Default)]
+pub struct RoundTrips {
+    /// When the first and the last probe since the last echo were sent.
+    unanswered: Option<(Now, Now)>,
+    quickest: Option<Duration>,
+    /// Whether each of the last echoes was late, newest first.
+    were_late: VecDeque<bool>,
+}
+
+impl RoundTrips {
+    /// If true, the caller must send a probe.
+    pub fn begin_probe(&mut self, now: Now) -> bool {
+        let is_due = self.unanswered.is_none_or(|(_, last)| now >= last + PROBE_LOST_AFTER);
+        if is_due {
+            self.unanswered.get_or_insert((now, now)).1 = now;
+        }
+        is_due
+    }
+
+    /// `lateness` is the sum of both nodes'.
+    pub fn echoed(&mut self, now: Now, lateness: Duration) {
+        let Some((first, _)) = self.unanswered.take() else { return };
+        let trip = now.saturating_sub(first);
+        let quickest = *self.quickest.insert(self.quickest.map_or(trip, |it| it.min(trip)));
+        self.were_late.push_front(trip > quickest + LATE_AFTER + WAITS_PER_TRIP * lateness);
+        self.were_late.truncate(ECHOES);
+    }
+
+    pub fn quality(&self, now: Now) -> LinkQuality {
+        if self.were_late.iter().filter(|&&was_late| was_late).count() >= LATE_ECHOES {
+            LinkQuality::Bad
+        } else if self.unanswered.is_some_and(|(first, _)| now >= first + PROBE_LOST_AFTER) {
+            LinkQuality::Silent
+        } else {
+            LinkQuality::Good
+        }
+    }
+}
+
+pub fn is_own_link_bad(to_partners: &[LinkQuality]) -> bool {
+    to_partners.contains(&LinkQuality::Bad) && !to_partners.contains(&LinkQuality::Good)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LinkQuality::{Bad, Good, Silent};
+    use super::*;
+
+    fn quality_after(trips_ms: &[u64], lateness_ms: u64) -> LinkQuality {
+        let (mut trips, mut now) = (RoundTrips::default(), Now::ZERO);
+        for &trip_ms in trips_ms {
+            assert!(trips.begin_probe(now));
+            now += Duration::from_millis(trip_ms);
+            trips.echoed(now, Duration::from_millis(lateness_ms));
+        }
+        trips.quality(now)
+    }
+
+    #[test]
+    fn a_link_is_bad_while_its_echoes_are_often_late() {
+        let lossy = [1, 210, 1, 1, 620, 1, 205];
+        assert_eq!(quality_after(&lossy, 0), Bad);
+        assert_eq!(quality_after(&[&lossy[..], &[1; ECHOES]].concat(), 0), Good);
+    }
+
+    #[test]
+    fn distance_an_outage_and_busy_processors_are_no_bad_link() {
+        assert_eq!(quality_after(&[300, 310, 305, 320], 0), Good);
+        assert_eq!(quality_after(&[1, 60_000, 1], 0), Good);
+        assert_eq!(quality_after(&[1, 200, 200, 200], 40), Good);
+    }
+
+    #[test]
+    fn a_lost_probe_is_repeated() {
+        let mut trips = RoundTrips::default();
+        let sent = [0, 250, 1_000, 1_250].map(|ms| trips.begin_probe(Now::from_millis(ms)));
+        assert_eq!((sent, trips.quality(Now::from_millis(1_250))), ([true, false, true, false], Silent));
+    }
+
+    #[test]
+    fn a_node_blames_itself_only_if_it_has_no_good_link() {
+        let cases = [[Bad, Bad], [Bad, Silent], [Bad, Good], [Silent, Silent]];
+        assert_eq!(cases.map(|it| is_own_link_bad(&it)), [true, true, false, false]);
+    }
+}

@@ -1,0 +1,65 @@
+//! What a bad link adds to this node's slowness, and for how long.
+//!
+//! A narrow link looks sound as soon as the node leads nothing. So it is remembered, and for twice as long after each relapse.
+
+use std::time::Duration;
+
+use tollgate_topology::Now;
+
+/// Enough to move any leadership, the directory's too. If every node has it, none is yet too slow to take one over.
+const ADDED_SLOWNESS: Duration = Duration::from_millis(100);
+const SHORTEST_MEMORY: Duration = Duration::from_secs(30);
+const LONGEST_MEMORY: Duration = Duration::from_secs(960);
+/// It is a relapse if the link is bad this soon after it was forgotten. The planner has by then given the node its share.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct BadLinkMemory {
+    /// When the link was last bad, and how long that is remembered.
+    last: Option<(Now, Duration)>,
+}
+
+impl BadLinkMemory {
+    pub fn added_slowness(&mut self, now: Now, is_bad: bool) -> Duration {
+        if is_bad {
+            let memory = self.remembered(now).unwrap_or_else(|| {
+                let memory = self.next_memory(now);
+                tracing::warn!(
+                    at_least_s = memory.as_secs(),
+                    "the links to all partners are lossy or full, so this node counts as slow"
+                );
+                memory
+            });
+            self.last = Some((now, memory));
+        }
+        self.remembered(now).map_or(Duration::ZERO, |_| ADDED_SLOWNESS)
+    }
+
+    fn remembered(&self, now: Now) -> Option<Duration> {
+        self.last.filter(|&(at, memory)| now < at + memory).map(|(_, memory)| memory)
+    }
+
+    fn next_memory(&self, now: Now) -> Duration {
+        let relapse = self.last.filter(|&(at, memory)| now < at + memory + RELAPSE_WITHIN);
+        relapse.map_or(SHORTEST_MEMORY, |(_, memory)| LONGEST_MEMORY.min(2 * memory))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_is_bad_whenever_the_node_leads_is_tried_ever_more_seldom() {
+        let (mut memory, mut now_s) = (BadLinkMemory::default(), 0);
+        let slow_for_s = [5, 5, 5, 5, 5, 5, 5, 100].map(|sound_for_s| {
+            let bad_at_s = now_s + sound_for_s;
+            now_s = bad_at_s;
+            while !memory.added_slowness(Now::from_secs(now_s), now_s == bad_at_s).is_zero() {
+                now_s += 1;
+            }
+            now_s - bad_at_s
+        });
+        assert_eq!(slow_for_s, [30, 60, 120, 240, 480, 960, 960, 30]);
+    }
+}
