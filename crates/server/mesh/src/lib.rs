@@ -188,7 +188,7 @@ impl Mesh {
         let (table, mut batch, now) = (self.hub.peer_table(), self.batch(), self.hub.now());
         let mut qualities = Vec::new();
         for peer in partners.into_iter().filter_map(|node| table.peers.get(&node)) {
-            if peer.round_trips.lock().begin_probe(now) {
+            if peer.round_trips.lock().begin_probe(now, peer.last_heard().1) {
                 batch.signal(frame::FrameKind::Probe, peer.node, peer.node);
             }
             qualities.push(peer.round_trips.lock().quality(now));

@@ -37,13 +37,17 @@ pub struct RoundTrips {
 }
 
 impl RoundTrips {
-    /// If true, the caller must send a probe.
-    pub fn begin_probe(&mut self, now: Now) -> bool {
-        let is_due = self.unanswered.is_none_or(|(_, last)| now >= last + PROBE_LOST_AFTER);
-        if is_due {
-            self.unanswered.get_or_insert((now, now)).1 = now;
+    /// If true, the caller must send a probe. `heard` is when the peer's last packet came.
+    pub fn begin_probe(&mut self, now: Now, heard: Now) -> bool {
+        if self.unanswered.is_some_and(|(_, last)| now < last + PROBE_LOST_AFTER) {
+            return false;
         }
-        is_due
+        // A full link drops probes and echoes, while other packets still arrive.
+        if now < heard + PROBE_LOST_AFTER / 2 && self.unanswered.take().is_some() {
+            self.note(true);
+        }
+        self.unanswered.get_or_insert((now, now)).1 = now;
+        true
     }
 
     /// `lateness` is the sum of both nodes'.
@@ -51,7 +55,11 @@ impl RoundTrips {
         let Some((first, _)) = self.unanswered.take() else { return };
         let trip = now.saturating_sub(first);
         let quickest = *self.quickest.insert(self.quickest.map_or(trip, |it| it.min(trip)));
-        self.were_late.push_front(trip > quickest + LATE_AFTER + WAITS_PER_TRIP * lateness);
+        self.note(trip > quickest + LATE_AFTER + WAITS_PER_TRIP * lateness);
+    }
+
+    fn note(&mut self, was_late: bool) {
+        self.were_late.push_front(was_late);
         self.were_late.truncate(ECHOES);
     }
 
@@ -78,7 +86,7 @@ mod tests {
     fn quality_after(trips_ms: &[u64], lateness_ms: u64) -> LinkQuality {
         let (mut trips, mut now) = (RoundTrips::default(), Now::ZERO);
         for &trip_ms in trips_ms {
-            assert!(trips.begin_probe(now));
+            assert!(trips.begin_probe(now, now));
             now += Duration::from_millis(trip_ms);
             trips.echoed(now, Duration::from_millis(lateness_ms));
         }
@@ -102,8 +110,20 @@ mod tests {
     #[test]
     fn a_lost_probe_is_repeated() {
         let mut trips = RoundTrips::default();
-        let sent = [0, 250, 1_000, 1_250].map(|ms| trips.begin_probe(Now::from_millis(ms)));
+        let sent = [0, 250, 1_000, 1_250].map(|ms| trips.begin_probe(Now::from_millis(ms), Now::ZERO));
         assert_eq!((sent, trips.quality(Now::from_millis(1_250))), ([true, false, true, false], Silent));
+    }
+
+    #[test]
+    fn lost_probes_count_only_while_the_peer_is_heard() {
+        let qualities = [0, 3].map(|heard_until_s| {
+            let mut trips = RoundTrips::default();
+            for now in (0..=3).map(Now::from_secs) {
+                assert!(trips.begin_probe(now, now.min(Now::from_secs(heard_until_s))));
+            }
+            trips.quality(Now::from_secs(3))
+        });
+        assert_eq!(qualities, [Silent, Bad]);
     }
 
     #[test]
