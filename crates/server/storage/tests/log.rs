@@ -1,4 +1,4 @@
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use crossbeam_channel::unbounded;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -170,4 +170,17 @@ fn a_torn_write_is_dropped_whole() {
         let node = TestStorage::open(copy.path()).unwrap();
         assert!(node.has_log(&model) && !node.storage.may_lack_last_write(), "{lost:b}");
     }
+}
+
+/// Each start makes a write, so some find the last file full.
+#[test]
+fn a_start_needs_no_room_while_the_log_has_a_free_file() {
+    let dir = tempdir().unwrap();
+    let sizes_after_a_start = |_| {
+        drop(TestStorage::open(dir.path()).unwrap());
+        let with_size = |path| (fs::metadata(&path).unwrap().len(), path);
+        BTreeSet::from_iter(files(&dir.path().join("log")).into_iter().map(with_size))
+    };
+    let sizes = Vec::from_iter((0..50).map(sizes_after_a_start));
+    assert_eq!(sizes[20], sizes[49], "the log took new blocks");
 }

@@ -119,6 +119,18 @@ impl Space {
         dir::sync(&self.folder).map(|()| self.last_file)
     }
 
+    /// Lets a start's first write use a file that `is_dead`, since the disk may have no room for a new one. It deletes none.
+    pub fn find_free(&mut self, log: &LogReader, is_dead: impl Fn(u32) -> bool) -> Result<()> {
+        for number in self.stamped.keys().copied().filter(|&number| is_dead(number)) {
+            if !is_set_aside(&log.file(number).expect("it is open"))? {
+                self.free.push(number);
+            }
+        }
+        // The longest is taken first.
+        self.free.sort_by_key(|number| self.stamped[number]);
+        Ok(())
+    }
+
     /// Frees the files that are not among the `live` ones of a synced write, and deletes those that are too many.
     pub fn reclaim(&mut self, log: &LogReader, live: &BTreeMap<u32, u64>) -> Result<()> {
         // Checkpoints free several files at once, which the next writes will need.
@@ -127,9 +139,8 @@ impl Space {
         let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
         self.free.clear();
         for number in dead {
-            let LogFile { file, path } = &*log.file(number).expect("it is open");
-            // A file that has been set aside must stay as it is.
-            if self.free.len() < most_free && file.metadata().at(path)?.nlink() == 1 {
+            let dead @ LogFile { file, path } = &*log.file(number).expect("it is open");
+            if self.free.len() < most_free && !is_set_aside(dead)? {
                 self.free.push(number);
                 continue;
             }
@@ -156,6 +167,11 @@ impl Space {
     fn is_last(&self, file: u32) -> bool {
         self.end.is_some_and(|(last, _)| last == file)
     }
+}
+
+/// Such a file must stay as it is.
+fn is_set_aside(LogFile { file, path }: &LogFile) -> Result<bool> {
+    Ok(file.metadata().at(path)?.nlink() != 1)
 }
 
 #[cfg(test)]
