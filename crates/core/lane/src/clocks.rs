@@ -4,12 +4,13 @@
 //! for the purpose. For a median, a reading is never extrapolated. A delayed reading is therefore too early, which can hold ledger
 //! time back but never push it ahead.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{
-    CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR,
+    CLOCK_AGREEMENT, CLOCK_JUMP, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR,
+    LEDGER_TIME_SPEED,
 };
 use tollgate_topology::{Membership, NodeId, Now, Timestamp, WitnessId};
 
@@ -24,13 +25,14 @@ pub(crate) struct WallClocks {
     pub own: Timestamp,
     /// The last reading of this node's clock that was no jump, and when it was taken.
     steady: Option<(Timestamp, Now)>,
+    first_tick: Option<Now>,
     /// The last reading from each machine that was heard lately, and when it arrived.
     others: BTreeMap<Machine, (Timestamp, Now)>,
 }
 
 impl WallClocks {
     pub fn new(me: NodeId, own: Timestamp) -> Self {
-        Self { me: Machine::Node(me), own, steady: None, others: BTreeMap::new() }
+        Self { me: Machine::Node(me), own, steady: None, first_tick: None, others: BTreeMap::new() }
     }
 
     pub fn hear(&mut self, now: Now, from: Machine, reading: Timestamp) {
@@ -38,6 +40,7 @@ impl WallClocks {
     }
 
     pub fn tick(&mut self, now: Now) {
+        self.first_tick.get_or_insert(now);
         self.others.retain(|_, (_, heard)| now < *heard + CLOCK_MEMORY);
         let has_jumped = |&steady: &(Timestamp, Now)| {
             let expected = run_on(steady, now);
@@ -85,7 +88,9 @@ impl WallClocks {
         let remembered = machines().filter_map(|machine| self.last_heard(now, machine));
         let remembered = in_order(remembered.map(|it| run_on(it, now)).filter(is_not_behind));
         let steady = self.steady.map(|it| run_on(it, now)).filter(|&it| it + CLOCK_TOLERANCE < self.own);
-        let slowest = remembered.get(1).copied().into_iter().chain(steady.filter(is_not_behind)).min();
+        let doubted = self.doubts_gap(now, of_cluster.since(ledger_time)).then_some(ledger_time);
+        let slowest =
+            remembered.get(1).copied().into_iter().chain(steady.filter(is_not_behind)).chain(doubted).min();
         VoterClocks {
             slowest: slowest.unwrap_or_default(),
             earliest: earliest.unwrap_or_default().min(reached_by_half).min(of_cluster + CLOCK_TOLERANCE),
@@ -93,6 +98,13 @@ impl WallClocks {
             of_cluster,
             fastest: heard.last().copied().unwrap_or(self.own),
         }
+    }
+
+    /// A node that has just started cannot tell an outage from clocks that jumped while it was down. It leaves time to correct them,
+    /// but no more than catching up takes, so that a short outage costs little.
+    fn doubts_gap(&self, now: Now, gap: Duration) -> bool {
+        let doubt_for = DOUBT_JUMP_FOR.min(gap / LEDGER_TIME_SPEED);
+        gap > CLOCK_JUMP && self.first_tick.is_some_and(|started| now < started + doubt_for)
     }
 
     fn reading(&self, now: Now, machine: Machine) -> Option<Timestamp> {

@@ -111,6 +111,22 @@ fn clocks_that_are_all_seen_to_jump_ahead_are_not_followed_for_minutes() {
     assert!(lead_s(&script).abs() < 15, "ledger time is ahead by {} s", lead_s(&script));
 }
 
+#[test]
+fn clocks_that_are_all_ahead_after_a_restart_are_followed_only_after_minutes() {
+    let mut world = World::new(0, |rng| three_zones(rng, 3));
+    let mut script = AttackScript::set(&mut world);
+    script.world.clients.paused = true;
+    script.wait_for("a ledger time", |script| script.world.time_checker.is_time_set());
+    let nodes = script.members::<3>();
+    nodes.into_iter().for_each(|node| script.crash(node));
+    script.world.servers.iter_mut().for_each(|server| server.clock_error.jump_s = HOUR_S);
+    nodes.into_iter().for_each(|node| script.restart(node));
+    script.wait(Duration::from_secs(240));
+    assert!(lead_s(&script).abs() < 15, "ledger time is ahead by {} s", lead_s(&script));
+    script.wait(Duration::from_secs(150));
+    assert!(lead_s(&script) > 200, "it may have been an outage, so ledger time must catch up");
+}
+
 /// Plays `check` after the clocks of each two of three nodes have stepped. All witnesses' are right.
 fn with_two_wrong_clocks(error_s: i64, check: impl Fn(&mut AttackScript)) {
     for wrong in [[0, 1], [0, 2], [1, 2]] {
