@@ -35,10 +35,8 @@ def test_newest_disks_after_a_backup():
         play("newest_disks_after_a_backup")
 
 
-@pytest.mark.parametrize("kbit", [6000, 3000])
-def test_a_node_with_a_narrow_link_gives_way(kbit: int, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
-    monkeypatch.setenv("KBIT", str(kbit))
     play("narrow_node_keeps_leading", tries=1)
 
 

@@ -12,7 +12,8 @@
 //! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
 //! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
 //!
-//! A handover may never get through a bad link. Such a leader steps down instead, if its quicker followers are a majority.
+//! A handover may never get through a bad link. Such a leader steps down instead, if it hears a quicker follower. It hears too
+//! little to know whether the others can do without it, so it does that at most once in 20 s.
 //!
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
 //! planner evens out the leaderships again.
@@ -61,7 +62,8 @@ pub(super) struct MemberSlowness {
     won_term: u64,
     /// Set while this replica leads and its node's link is bad.
     bad_link_since: Option<Now>,
-    stands_aside_until: Now,
+    /// When it last stepped down for that reason.
+    stepped_down_at: Option<Now>,
 }
 
 impl MemberSlowness {
@@ -158,7 +160,7 @@ impl MemberSlowness {
     }
 
     pub fn stands_aside(&self, now: Now) -> bool {
-        now < self.stands_aside_until
+        self.stepped_down_at.is_some_and(|then| now < then + STAND_ASIDE_FOR)
     }
 
     /// Returns whether a `leader` must step down because of its link.
@@ -172,11 +174,11 @@ impl MemberSlowness {
             self.bad_link_since = None;
             return false;
         };
-        let quicker = self.quicker_followers(group, &leader, own);
         let must_step_down = io.now >= *self.bad_link_since.get_or_insert(io.now) + LEAD_ON_BAD_LINK_FOR
-            && leader.membership.has_quorum(|node| quicker.iter().any(|it| it.node == node));
+            && self.stepped_down_at.is_none_or(|then| io.now >= then + SLOW_LEADER_MEMORY)
+            && !self.quicker_followers(group, &leader, own).is_empty();
         if must_step_down {
-            self.stands_aside_until = io.now + STAND_ASIDE_FOR;
+            self.stepped_down_at = Some(io.now);
         }
         must_step_down
     }
