@@ -125,7 +125,7 @@ impl Needed {
 /// for every coin. So it wins only where the link is narrow and little has changed.
 #[derive(Default)]
 pub(crate) struct QuickerWay {
-    /// Seconds for each byte of the last large piece, or zero before the first.
+    /// A moving average of the seconds for each byte of a large piece, or zero before the first.
     whole: f64,
     difference: f64,
     pieces: u32,
@@ -145,7 +145,8 @@ impl QuickerWay {
             Needed::Lacked { .. } => &mut self.difference,
             _ => return,
         };
-        *way = took.as_secs_f64() / bytes as f64;
+        let last = took.as_secs_f64() / bytes as f64;
+        *way = if *way > 0.0 { (3.0 * *way + last) / 4.0 } else { last };
         self.pieces += 1;
     }
 }
