@@ -16,6 +16,6 @@ mod tagger;
 
 pub use part::CoinTotals;
 pub use prefetch::{Fetches, prefetch, prefetch_at};
-pub use table::{ChunkOutline, CoinChunk, CoinTable, STORED_COIN_BYTES};
+pub use table::{CoinChunk, CoinTable, STORED_COIN_BYTES};
 pub use tag::{CoinTag, TagKey};
 pub use tagger::Tagger;

@@ -172,16 +172,6 @@ impl Part {
         [&self.buckets[home], &self.buckets[self.after(home)]]
     }
 
-    /// The coins whose tags have this [position](CoinTag::position).
-    pub fn at_position(&self, position: u32) -> impl Iterator<Item = (CoinTag, Amount)> {
-        let next = |&bucket: &usize| (self.buckets[bucket].overflow() > 0).then(|| self.after(bucket));
-        let searched = std::iter::successors(Some(self.home_of(position)), next).take(self.buckets.len());
-        searched.map(|number| &self.buckets[number]).flat_map(move |bucket| {
-            let cells = bucket.occupied().filter(move |&cell| bucket.tag(cell).position() == position);
-            cells.map(|cell| (bucket.tag(cell), bucket.amount(cell)))
-        })
-    }
-
     /// The tags, in an order that depends only on their keyed bits. So the first few are a random sample.
     pub fn tags(&self) -> impl Iterator<Item = CoinTag> {
         self.buckets.iter().flat_map(|bucket| bucket.occupied().map(|cell| bucket.tag(cell)))
@@ -258,12 +248,7 @@ impl Part {
 
     #[inline]
     fn home(&self, tag: CoinTag) -> usize {
-        self.home_of(tag.position())
-    }
-
-    #[inline]
-    fn home_of(&self, position: u32) -> usize {
-        ((u64::from(position) * self.buckets.len() as u64) >> u32::BITS) as usize
+        ((u64::from(tag.position()) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 
     #[inline]

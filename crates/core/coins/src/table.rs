@@ -9,15 +9,12 @@
 //! undo log, which is applied to the copy. So the copy shows the table as it was at one moment, though the shard
 //! neither pauses nor doubles its memory.
 
-mod difference;
-
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use tollgate_payment::{Amount, Packer, Unpacker};
 
-pub use self::difference::ChunkOutline;
 use crate::bucket::VACANT;
 use crate::part::Part;
 use crate::starts::Starts;
@@ -186,13 +183,14 @@ impl CoinTable {
         let mut rest = self.copied.take().or_else(|| self.copy_next_part())?;
         let bytes = max_bytes.max(1).next_multiple_of(STORED_COIN_BYTES);
         let first = rest.coins.len().saturating_sub(bytes);
-        let coins = pack(rest.coins[first..].as_chunks::<STORED_COIN_BYTES>().0.iter().map(|coin| {
-            let tag = CoinTag(u128::from_le_bytes(*coin.first_chunk().expect("a coin is longer")));
-            let amount = u64::from_le_bytes(*coin.last_chunk().expect("a coin is longer"));
-            (tag, Amount::new(amount).expect("it was copied from a coin"))
-        }));
+        let mut packed = Packer::with_capacity(rest.coins.len() - first);
+        for coin in rest.coins[first..].as_chunks::<STORED_COIN_BYTES>().0 {
+            let (tag, amount) = coin.split_last_chunk().expect("a coin is longer");
+            packed.verbatim(tag);
+            packed.number(u64::from_le_bytes(*amount));
+        }
         rest.coins.truncate(first);
-        let chunk = CoinChunk { coins, ..rest };
+        let chunk = CoinChunk { coins: packed.finish(), ..rest };
         self.copied = (!rest.coins.is_empty()).then_some(rest);
         Some(chunk)
     }
@@ -214,8 +212,9 @@ impl CoinTable {
                 Part::with_room_for(chunk.part_coins as usize);
         }
         let part = self.parts.last_mut().expect("there is always a part");
-        for (tag, amount) in unpack(&chunk.coins) {
-            part.insert(tag, amount);
+        let mut packed = Unpacker::new(&chunk.coins);
+        while !packed.rest().is_empty() {
+            part.insert(CoinTag(u128::from_le_bytes(*packed.take())), packed.amount());
             self.count += 1;
         }
     }
@@ -273,22 +272,6 @@ impl CoinTable {
         }
         self.parts.splice(numbers, [part]);
     }
-}
-
-fn pack(coins: impl Iterator<Item = (CoinTag, Amount)>) -> Vec<u8> {
-    let mut packed = Packer::with_capacity(coins.size_hint().0 * STORED_COIN_BYTES);
-    for (tag, amount) in coins {
-        packed.verbatim(&tag.0.to_le_bytes());
-        packed.number(amount.get());
-    }
-    packed.finish()
-}
-
-fn unpack(coins: &[u8]) -> impl Iterator<Item = (CoinTag, Amount)> {
-    let mut packed = Unpacker::new(coins);
-    std::iter::from_fn(move || {
-        (!packed.rest().is_empty()).then(|| (CoinTag(u128::from_le_bytes(*packed.take())), packed.amount()))
-    })
 }
 
 fn median(tags: impl Iterator<Item = CoinTag>) -> CoinTag {

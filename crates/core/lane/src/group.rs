@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, Differences, Replay, StateMachine};
+use tollgate_multiraft::{Bounds, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, Now};
 
@@ -89,10 +89,6 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn abandon_capture(&mut self) {
         either!(self, machine => machine.abandon_capture())
-    }
-
-    fn differences(&self) -> Option<&dyn Differences> {
-        either!(self, machine => machine.differences())
     }
 
     fn restore_piece(&mut self, piece: &[u8]) {

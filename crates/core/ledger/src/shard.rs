@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, Differences, StateMachine};
+use tollgate_multiraft::{Bounds, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
@@ -479,10 +479,6 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn abandon_capture(&mut self) {
         self.state.abandon_capture();
-    }
-
-    fn differences(&self) -> Option<&dyn Differences> {
-        Some(&self.state)
     }
 
     fn restore_piece(&mut self, piece: &[u8]) {

@@ -7,7 +7,6 @@ use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, Now};
 use tollgate_witness_rules::Bounds;
 
-use crate::Differences;
 use crate::disk::{Author, Authors};
 
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
@@ -69,11 +68,6 @@ pub trait StateMachine: Sized {
 
     /// Loads the next piece of a capture into a machine that began empty.
     fn restore_piece(&mut self, piece: &[u8]);
-
-    /// `None` if the machine's snapshots are always fetched whole.
-    fn differences(&self) -> Option<&dyn Differences> {
-        None
-    }
 
     /// The approximate size of a capture.
     fn size_bytes(&self) -> u64;

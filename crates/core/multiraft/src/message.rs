@@ -8,7 +8,6 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 use tollgate_witness_rules::{WitnessId, WitnessStart};
 
-use crate::difference::{DifferenceReply, DifferenceRequest};
 use crate::disk::{Cursor, Piece, Position};
 use crate::hashes::HashedPosition;
 use crate::lineage::HistoryEnd;
@@ -131,17 +130,6 @@ pub(crate) enum Payload {
     },
     /// Since format 26. These starts answer a follower, and its roster does not name them.
     WitnessStarts(Vec<WitnessStart>),
-    /// Since format 26. Like `Fetch`, from a replica that has an older state. The reply is `Difference` or `Piece`.
-    FetchDifference {
-        index: u64,
-        cursor: Cursor,
-        request: DifferenceRequest,
-    },
-    Difference {
-        index: u64,
-        cursor: Cursor,
-        reply: Box<DifferenceReply>,
-    },
 }
 
 /// What one replica, or the tombstone of one, knows of its group.

@@ -122,30 +122,6 @@ impl TableAndMap {
 
 proptest! {
     #[test]
-    fn a_chunk_is_made_from_an_older_table_and_the_coins_that_it_lacks(
-        before in changes(6),
-        spent in 0..COINS,
-        made in 0..300u16,
-    ) {
-        let old = TableAndMap::after(Spread::Even, before);
-        let mut new = old.clone();
-        new.apply(Spread::Even, Change { creates: false, coins: 0..spent });
-        new.apply(Spread::Even, Change { creates: true, coins: COINS..COINS + made });
-        new.table.begin_capture();
-        let mut sent = 0;
-        while let Some(chunk) = new.table.capture(700) {
-            let outline = chunk.outline();
-            let supplied = chunk.supply(&old.table.lacked(&outline));
-            sent += unpack(&supplied).count();
-            let completed = old.table.complete(&outline, &supplied).unwrap();
-            prop_assert_eq!(borsh::to_vec(&completed).unwrap(), borsh::to_vec(&chunk).unwrap());
-        }
-        prop_assert_eq!(sent, usize::from(made));
-    }
-}
-
-proptest! {
-    #[test]
     fn the_table_holds_the_same_coins_as_a_plain_map(spread in spread(), changes in changes(20)) {
         TableAndMap::after(spread, changes).check(spread);
     }

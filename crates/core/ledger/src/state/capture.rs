@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
-use tollgate_multiraft::{Differences, disk::History};
+use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 use tollgate_topology::ClientId;
 
@@ -28,10 +28,6 @@ enum StateChunk {
 }
 
 impl StateChunk {
-    fn coins_in(piece: &[u8]) -> Option<CoinChunk> {
-        if let Ok(Self::Coins(coins)) = borsh::from_slice(piece) { Some(coins) } else { None }
-    }
-
     fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("writing to memory cannot fail")
     }
@@ -95,24 +91,5 @@ impl<H: History> ShardState<H> {
 
     pub fn size_bytes(&self) -> u64 {
         self.coin_count() * STORED_COIN_BYTES as u64
-    }
-}
-
-/// Only coins are compared, since all else is small.
-impl<H> Differences for ShardState<H> {
-    fn outline(&self, piece: &[u8]) -> Option<Vec<u8>> {
-        borsh::to_vec(&StateChunk::coins_in(piece)?.outline()).ok()
-    }
-
-    fn lacked(&self, outline: &[u8]) -> Option<Vec<u8>> {
-        Some(self.coins.lacked(&borsh::from_slice(outline).ok()?))
-    }
-
-    fn supply(&self, piece: &[u8], lacked: &[u8]) -> Option<Vec<u8>> {
-        Some(StateChunk::coins_in(piece)?.supply(lacked))
-    }
-
-    fn complete(&self, outline: &[u8], supplied: &[u8]) -> Option<Vec<u8>> {
-        Some(StateChunk::Coins(self.coins.complete(&borsh::from_slice(outline).ok()?, supplied)?).encode())
     }
 }

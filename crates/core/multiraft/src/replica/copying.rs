@@ -9,7 +9,6 @@ use tollgate_topology::{GroupId, IdRange, ReplicaId};
 use super::snapshot::{Fetcher, URGENT};
 use super::{AppliedState, Replica, SavedReplica, start_raft};
 use crate::StateMachine;
-use crate::difference::{DIFFERENCE_FORMAT, DifferenceReply, Differences};
 use crate::disk::{CheckpointHeader, Cursor, Disk, LogWrite, Piece};
 use crate::io::HostContext;
 use crate::log::RaftLog;
@@ -60,10 +59,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if let Some(state) = self.lifecycle.state_mut() {
             self.checkpoints.poll(io, &mut state.machine, self.raft.store());
         }
-        let can_compare =
-            self.fetcher.is_fetching() && io.format.uses(DIFFERENCE_FORMAT) && self.differences().is_some();
-        if let Some((sender, due)) = self.fetcher.poll(io, can_compare) {
-            due.into_iter().for_each(|request| self.send(io, sender, request));
+        if let Some((sender, index, due)) = self.fetcher.poll(io) {
+            due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
         }
     }
 
@@ -173,21 +170,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         read: Option<(Piece, Option<Cursor>)>,
     ) {
         self.fetcher.take_piece(io, asked, read);
-    }
-
-    pub fn differences(&self) -> Option<&dyn Differences> {
-        self.state().filter(|state| state.machine.size_bytes() > 0)?.machine.differences()
-    }
-
-    pub fn take_difference(
-        &mut self,
-        io: &mut HostContext<D>,
-        asked: (ReplicaId, u64, Cursor),
-        reply: DifferenceReply,
-    ) {
-        if let Some(old) = self.lifecycle.state().and_then(|state| state.machine.differences()) {
-            self.fetcher.take_difference(io, asked, old, reply);
-        }
     }
 
     pub fn ask_for_first_piece(

@@ -5,8 +5,6 @@
 //! changes. But the replica must not give up entries that it has acknowledged since, so a fetch ends when the
 //! log grows. Once it is in place, the replica starts Raft again on it, just as after a restart.
 //!
-//! A receiver that has an older state may fetch only the [differences](crate::difference) from that.
-//!
 //! An offer is *urgent* if the group cannot commit without a snapshot. The receiver then pulls as fast as it can.
 //! If its lane has no place for another fetch, it may take that of one which has stalled. But its own sender must first
 //! deliver a piece, so a sender whose disk hangs displaces nobody.
@@ -18,11 +16,9 @@ use tollgate_topology::{GroupId, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
 use crate::StateMachine;
-use crate::difference::{DifferenceReply, Differences, Needed, Progress, QuickerWay};
 use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, Piece};
 use crate::io::HostContext;
 use crate::lineage::{HistoryEnd, Lineage};
-use crate::message::Payload;
 use crate::piece_chain::{PieceChain, contents_of};
 use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
@@ -70,7 +66,6 @@ struct Fetch<M> {
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
     next: Option<Cursor>,
     asked: Vec<AskedPiece>,
-    way: QuickerWay,
     /// How long to wait before asking for a piece again. It follows the time that the last one took. Otherwise a slow link
     /// would fill up with copies, each of which makes the next piece later still.
     patience: Duration,
@@ -83,14 +78,13 @@ struct Fetch<M> {
 /// A piece that is on its way.
 struct AskedPiece {
     cursor: Cursor,
-    needed: Needed,
     since: Now,
     ask_at: Now,
 }
 
 impl AskedPiece {
     fn new(cursor: Cursor, now: Now) -> Self {
-        Self { cursor, needed: Needed::Whole, since: now, ask_at: now }
+        Self { cursor, since: now, ask_at: now }
     }
 }
 
@@ -119,7 +113,6 @@ impl<M> Fetch<M> {
             is_urgent: false,
             next: Some(Cursor::State(0)),
             asked: Vec::new(),
-            way: QuickerWay::default(),
             patience: ASK_AGAIN_AFTER,
             unwritten: 0,
             is_installing: false,
@@ -267,20 +260,14 @@ impl<M: StateMachine> Fetcher<M> {
         }
     }
 
-    /// The sender, and the requests for pieces that are due.
-    pub(super) fn poll<D>(
-        &mut self,
-        io: &HostContext<D>,
-        can_compare: bool,
-    ) -> Option<(ReplicaId, Vec<Payload>)> {
+    /// The pieces to ask for now: their sender, its checkpoint's index and their cursors.
+    pub(super) fn poll<D>(&mut self, io: &HostContext<D>) -> Option<(ReplicaId, u64, Vec<Cursor>)> {
         let fetch = self.fetch.as_mut()?;
         while fetch.last_piece <= io.now
             && fetch.has_room()
             && let Some(cursor) = fetch.next.take()
         {
-            let is_state = matches!(cursor, Cursor::State(_));
-            let needed = if can_compare && is_state { fetch.way.choose() } else { Needed::Whole };
-            fetch.asked.push(AskedPiece { needed, ..AskedPiece::new(cursor, io.now) });
+            fetch.asked.push(AskedPiece::new(cursor, io.now));
             if let Cursor::Page(number) = cursor {
                 fetch.next = Some(fetch.header.cursor_at_page(number + 1));
             }
@@ -288,13 +275,9 @@ impl<M: StateMachine> Fetcher<M> {
         let (sender, index, mut due) = (fetch.sender, fetch.header.position.index, Vec::new());
         for piece in fetch.asked.iter_mut().filter(|it| it.ask_at <= io.now) {
             piece.ask_at = io.now + fetch.patience;
-            let cursor = piece.cursor;
-            due.push(match piece.needed.request() {
-                Some(request) => Payload::FetchDifference { index, cursor, request },
-                None => Payload::Fetch { index, cursor },
-            });
+            due.push(piece.cursor);
         }
-        Some((sender, due))
+        Some((sender, index, due))
     }
 
     pub(super) fn tick<D: Disk>(&mut self, io: &HostContext<D>, lacks_room: bool) {
@@ -308,23 +291,6 @@ impl<M: StateMachine> Fetcher<M> {
     pub(super) fn give_way<D: Disk>(&mut self, io: &HostContext<D>) {
         self.was_displaced |= self.is_urgent();
         self.abandon(io);
-    }
-
-    /// `old` is the state that the snapshot will replace.
-    pub(super) fn take_difference<D: Disk>(
-        &mut self,
-        io: &mut HostContext<D>,
-        asked @ (from, index, cursor): (ReplicaId, u64, Cursor),
-        old: &dyn Differences,
-        reply: DifferenceReply,
-    ) {
-        let Some(fetch) = self.fetch.as_mut().filter(|it| it.awaits(from, index, cursor)) else { return };
-        let piece = fetch.asked.iter_mut().find(|it| it.cursor == cursor).expect("it is awaited");
-        match piece.needed.take(old, reply) {
-            Progress::None => {}
-            Progress::Step => (piece.ask_at, fetch.last_piece) = (io.now, fetch.last_piece.max(io.now)),
-            Progress::Done(state, next) => self.take_piece(io, asked, Some((Piece::State(state), next))),
-        }
     }
 
     pub(super) fn take_piece<D: Disk>(
@@ -375,7 +341,6 @@ impl<M: StateMachine> Fetcher<M> {
         fetch.bytes += bytes as u64;
         for arrived in fetch.asked.extract_if(.., |it| it.cursor == cursor) {
             fetch.patience = (2 * (io.now - arrived.since)).clamp(ASK_AGAIN_AFTER, FETCH_TIMEOUT / 2);
-            fetch.way.note(&arrived.needed, bytes, io.now - arrived.since);
         }
         fetch.unwritten += 1;
         if !matches!(cursor, Cursor::Page(_)) {

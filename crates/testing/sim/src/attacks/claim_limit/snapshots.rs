@@ -121,12 +121,11 @@ fn an_urgent_snapshot_that_outruns_its_lanes_share_of_the_room_goes_on_with_the_
 }
 
 /// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
-/// when the majority needs a copy of them. Of each thousand coins, the follower has `shared` already.
-fn claim_behind_a_snapshot(piece_bytes: usize, shared: u16) -> Duration {
+/// when the majority needs a copy of them.
+fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
     let play = |script: &mut AttackScript| {
         let ([_, up_to_date, _], [validator, ..]) = (script.members(), script.outsiders::<3>());
-        (0..40).filter(|_| shared > 0).for_each(|_| _ = mint_coins(script, true, shared));
-        let (leader, _) = leave_a_follower_behind(script, 1000 - shared);
+        let (leader, _) = leave_a_follower_behind(script, 1000);
         // Records that are not yet archived would make the first piece of the checkpoint far larger than the others.
         script.wait(Duration::from_secs(5));
         (0..3).for_each(|_| _ = mint_coins(script, true, 50));
@@ -146,19 +145,13 @@ fn claim_behind_a_snapshot(piece_bytes: usize, shared: u16) -> Duration {
 /// Each piece takes 750 ms, as one of the usual size does on a link of 350 kB/s.
 #[test]
 fn a_snapshot_arrives_over_a_link_on_which_each_piece_is_late() {
-    claim_behind_a_snapshot(LINK_BYTES_PER_S as usize * 3 / 4, 0);
-}
-
-#[test]
-fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot_of_which_little_is_new() {
-    let took = claim_behind_a_snapshot(LINK_BYTES_PER_S as usize * 3 / 4, 950);
-    assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
+    claim_behind_a_snapshot(LINK_BYTES_PER_S as usize * 3 / 4);
 }
 
 #[test]
 fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot() {
     known_bug("claims-wait-for-a-snapshot", "a claim outlasted its limit", || {
-        let took = claim_behind_a_snapshot(2_000, 0);
+        let took = claim_behind_a_snapshot(2_000);
         assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
     });
 }
