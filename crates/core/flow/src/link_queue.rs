@@ -4,6 +4,9 @@
 //! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link by bytes.
 //! A kind that needs little then hardly waits, and new work gets a smaller share than what finishes work.
 //! What its sender will repeat anyway is dropped once it is stale.
+//!
+//! Shards that catch up at equal shares would all be back only at the end. Until one is, no node has a lease to serve tokens, even
+//! for a status. So the one that has waited longest gets half of all their shares.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +18,8 @@ const NARROW_AFTER: Duration = Duration::from_millis(100);
 const NARROW_FOR: Duration = Duration::from_secs(5);
 /// Each other kind of traffic gets this many times the share of one that begins work.
 const FINISHING_SHARE: usize = 8;
+/// A shard with this much waiting counts as catching up.
+const BACKLOG_BYTES: usize = 128 << 10;
 /// With this much in all, a message is taken only if its own queue stays short.
 const FULL_BYTES: usize = 16 << 20;
 const SHORT_QUEUE_BYTES: usize = 16 << 10;
@@ -76,6 +81,12 @@ struct Queue<T> {
     bytes: usize,
 }
 
+impl<T> Queue<T> {
+    fn is_backlog(&self, traffic: LinkTraffic) -> bool {
+        matches!(traffic, LinkTraffic::Direct(_)) && self.bytes >= BACKLOG_BYTES
+    }
+}
+
 impl<T> Default for LinkQueue<T> {
     fn default() -> Self {
         Self { queues: BTreeMap::new(), clock: 0, bytes: 0, narrow_until: None }
@@ -133,12 +144,22 @@ impl<T> LinkQueue<T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let (&traffic, queue) = self
-            .queues
-            .iter_mut()
-            .min_by_key(|(traffic, it)| it.start + it.messages[0].1 * traffic.cost())?;
+        let backlogs = || self.queues.iter().filter(|(traffic, it)| it.is_backlog(**traffic));
+        let oldest = backlogs().min_by_key(|(_, it)| it.messages[0].0).map(|(&traffic, _)| traffic);
+        let backlogs = backlogs().count();
+        let first_ends = |traffic: LinkTraffic, queue: &Queue<T>| {
+            let cost = queue.messages[0].1 * traffic.cost();
+            queue.start
+                + match queue.is_backlog(traffic) {
+                    true if oldest == Some(traffic) => 2 * cost / (backlogs + 1),
+                    true => 2 * cost,
+                    false => cost,
+                }
+        };
+        let (&traffic, queue) =
+            self.queues.iter_mut().min_by_key(|(traffic, it)| first_ends(**traffic, it))?;
+        queue.start = first_ends(traffic, queue);
         let (_, bytes, message) = queue.messages.pop_front().expect("no queue is empty");
-        queue.start += bytes * traffic.cost();
         queue.bytes -= bytes;
         self.bytes -= bytes;
         self.clock = self.clock.max(queue.start);
@@ -171,6 +192,20 @@ mod tests {
             assert!(queue.push(Duration::ZERO, traffic, 100, traffic));
         }
         assert_eq!((0..90).filter(|_| queue.pop() == Some(LinkTraffic::NewWork)).count(), 10);
+    }
+
+    #[test]
+    fn of_twelve_shards_that_catch_up_one_is_soon_done_and_none_is_shut_out() {
+        let mut queue = LinkQueue::default();
+        for left in (0..50).rev() {
+            (0..12).for_each(|key| {
+                assert!(queue.push(Duration::ZERO, LinkTraffic::Direct(key), 26_000, (key, left)))
+            });
+        }
+        let order = Vec::from_iter(std::iter::from_fn(|| queue.pop()));
+        let first_done = order.iter().position(|&(_, left)| left == 0).unwrap();
+        assert!(first_done < order.len() / 4, "it took {first_done} messages");
+        assert!((0..12).all(|key| order[..first_done].contains(&(key, 49))));
     }
 
     #[test]
