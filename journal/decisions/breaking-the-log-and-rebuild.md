@@ -49,7 +49,7 @@ The old release can still pass the upgrade's fence while every store is down, on
 
 - A start reads the log twice, on one thread. 1 GB in memory took 3.5 s, or 4.5 s with three quarters dead, and under 90 MB. Those are single runs of the `quick` profile on a busy machine.
 - Each write and its copy have every group's state, so about 150 kB each with a thousand groups of 100 bytes.
-- By reading: a start that needs a new file makes one even if others are free, so on a full disk it stops until there is room for two blocks.
+- A start on a damaged log keeps every file for the operator, so on a full disk it stops until there is room for two blocks. [A sound log uses a free file.](../fixed-bugs/start-makes-a-new-log-file.md)
 - By reading: a start evicts only the file with the last write from the page cache. If the sync of a new file's blank stamps has failed, a later power cut there may pass for damage. That costs a warning or a replica.
 
 ## The tests that 22abca9d changed

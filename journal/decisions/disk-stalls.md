@@ -90,6 +90,7 @@ to follow, and then overwrites the stamped part. `power_cuts` fails if the first
 
 That costs a second sync while the log grows, and saves writing every block twice. After 64 writes in a row of at most 64 KiB, the log stamps a MiB ahead as before, so a light load keeps its one sync.
 The proof of a tear may now rest on one block. If a power cut tears a write and that block is damaged too, the start sees damage, which costs a replica or a warning.
+No start can do better. If the only block that was torn is then damaged, the disk has the very bytes of an acknowledged write with that block damaged. Only a record that is synced after each write could tell them apart, and we have not built that second sync.
 
 ## CPU
 

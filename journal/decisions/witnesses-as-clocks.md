@@ -36,7 +36,7 @@ Ledger time cannot go back, so a wrong step forward would expire new payments un
    nine seconds a second, and an alarm rises. Only a new ledger's first time is taken without this limit.
 3. **Between clocks that disagree, it runs on** by the leader's monotonic clock. With a voter silent, a clock that falls behind does not stop it. Nor do two, if the witnesses side with the third. If most clocks
    jump over a minute ahead, it does not follow while two stay within 30 s of it, even if those then fall silent for up to an hour. Nor does it follow for ten minutes after
-   the leader has seen its own clock jump. After an outage no two clocks agree with it, and it catches up.
+   the leader has seen its own clock jump. After an outage no two clocks agree with it, and it catches up. If the gap is over ten minutes, a leader first waits until a tenth of it has passed since its own start, or ten minutes at most.
 4. **A ledger time that lags refuses nothing.** After a week switched off, a cluster serves at once and catches up in 19 hours.
    Meanwhile payments expire late and have early timestamps.
 5. **It costs almost nothing.** An entry that is made anyway begins with the time. An idle shard logs one small entry every 5 s,

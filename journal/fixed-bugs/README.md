@@ -189,6 +189,7 @@
 - [A witness that was added to mend an uneven trio formed a new trio](new-trio-beside-an-uneven-one.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
+- [A node with a lossy or narrow link kept leading](node-with-a-bad-link-keeps-leading.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
@@ -366,6 +367,7 @@
 - [A node whose log was not read hung, and said that it was ready](stalled-log.md)
 - [One stalled shard stopped every shard's horizon](stalled-shard-stops-horizons.md)
 - [A working archive counted as out, as it did just after a start](start-counts-as-an-outage.md)
+- [A start made a new log file although others were free](start-makes-a-new-log-file.md)
 - [A move never ended among starved nodes](starved-move.md)
 - [On a busy core, the public port read only about twenty batches a second](starved-public-port.md)
 - [Queries that no follower could answer crowded out those that one could](statuses-crowded-out.md)

@@ -21,7 +21,7 @@ still waited 30 s after the last fault. Today a client gets through by choosing 
 
 ## With witnesses
 
-A shard now [gets five minutes ahead](../decisions/witnesses-as-clocks.md) only if five of its six clocks are wrong, for ten minutes or across a restart. Shards that share a trio then run ahead only if their own voters are wrong too.
+A shard now [gets five minutes ahead](../decisions/witnesses-as-clocks.md) only if five of its six clocks are wrong, [for minutes](../open-bugs/all-clocks-ahead.md). Shards that share a trio then run ahead only if their own voters are wrong too.
 
 ## The fix
 

@@ -1,9 +1,9 @@
 # After all clocks were ahead, payments expire at once
 
 - **Outcome:** Partly fixed. What remains is shown impossible.
-- **Test:** `payments_are_accepted_once_all_the_clocks_are_right_again`, which is expected to fail. `clocks_that_are_all_seen_to_jump_ahead_are_not_followed_for_minutes` guards the part that is fixed.
-- **Cost:** After all machines were suspended, ledger time begins to catch up ten minutes later.
-- **Still open:** If all but one of the clocks of a shard's voters and witnesses are ahead for over ten minutes, or across a restart, the shard follows them. Payments with the default lifetime then expire at once, until true time has caught up. The answer `expired` stays true.
+- **Test:** `payments_are_accepted_once_all_the_clocks_are_right_again`, which is expected to fail. `clocks_that_are_all_seen_to_jump_ahead_are_not_followed_for_minutes` and `clocks_that_are_all_ahead_after_a_restart_are_followed_only_after_minutes` guard the parts that are fixed.
+- **Cost:** After all machines were suspended, ledger time begins to catch up ten minutes later. After an outage of over ten minutes, it begins a tenth of the outage later, or ten minutes at most.
+- **Still open:** If all but one of the clocks of a shard's voters and witnesses are ahead for over ten minutes, the shard follows them. After a restart it waits only for a tenth of their lead, and follows a lead of under ten minutes at once. Payments with the default lifetime then expire at once, until true time has caught up. The answer `expired` stays true.
 
 ## How it showed
 
@@ -21,6 +21,14 @@ A lower speed limit would move the half minute, and lengthen the lag after every
 
 An independent reviewer agrees for clocks that stay ahead for long enough, or across a restart. The half minute is a choice, though. A leader that sees the jump happen could wait some minutes before
 it follows, which would pass this test and cost nothing after an ordinary outage. [That is now the rule.](../decisions/witnesses-as-clocks.md) It lies in the lane, which the old test bypasses, so that test now shows a leader that did not see the jump.
+
+## Across a restart
+
+An independent checker (a model) set every clock an hour ahead, restarted everything, and corrected the clocks 42 s later. 27,566 answers of `expired` were then early.
+A node that has just started now doubts a long gap too, while `ledger_time_wrong` is raised. In the same schedule, `clock-all-ahead`, no payment expires. In the new test, ledger time was 2,141 s ahead after four minutes, and is now within 15 s.
+The schedule still has 96 statuses refused in the moment of the step itself, since a jump of the wall clock ends each node's lease for tokens.
+
+Doubting every gap of over a minute failed `a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage`, whose outage is five minutes. Waiting for an operator's word was not built. After each long outage, payments would expire late until somebody gave it.
 
 ## The boundary
 

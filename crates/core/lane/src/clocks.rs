@@ -9,8 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{
-    CLOCK_AGREEMENT, CLOCK_JUMP, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR,
-    LEDGER_TIME_SPEED,
+    CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR, LEDGER_TIME_SPEED,
 };
 use tollgate_topology::{Membership, NodeId, Now, Timestamp, WitnessId};
 
@@ -101,10 +100,10 @@ impl WallClocks {
     }
 
     /// A node that has just started cannot tell an outage from clocks that jumped while it was down. It leaves time to correct them,
-    /// but no more than catching up takes, so that a short outage costs little.
+    /// but no more than catching up takes. A short gap is most likely a reboot, and a lead of that size would soon be over.
     fn doubts_gap(&self, now: Now, gap: Duration) -> bool {
         let doubt_for = DOUBT_JUMP_FOR.min(gap / LEDGER_TIME_SPEED);
-        gap > CLOCK_JUMP && self.first_tick.is_some_and(|started| now < started + doubt_for)
+        gap > DOUBT_JUMP_FOR && self.first_tick.is_some_and(|started| now < started + doubt_for)
     }
 
     fn reading(&self, now: Now, machine: Machine) -> Option<Timestamp> {

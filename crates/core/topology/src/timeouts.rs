@@ -69,7 +69,8 @@ pub const MOST_BORROWED_LEAD: Duration = Duration::from_secs(240);
 pub const USUAL_MAX_LIFETIME: Duration = Duration::from_secs(3600);
 /// A leader counts a voter's wall clock for this long after it last heard from it.
 pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
-/// A leader that has seen its own clock jump ahead does not follow any such clock for this long.
+/// A leader that has seen its own clock jump ahead does not follow any such clock for this long. One that has just started
+/// doubts a gap that is longer than this.
 pub const DOUBT_JUMP_FOR: Duration = Duration::from_secs(600);
 /// Clocks that are right differ by less than this.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
