@@ -21,11 +21,8 @@
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
-- [A node with a lossy or narrow link keeps leading](node-with-a-bad-link-keeps-leading.md)
 - [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
-- [`node rebuild` cannot use a survivor that has stored its own removal](rebuild-after-a-stored-removal.md)
-- [Without the archive, a process may start unaware of a removal](removal-unknown-without-the-archive.md)
 - [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
