@@ -46,6 +46,7 @@
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
+- [One cut link still stopped repairs](cut-link-stops-repairs.md)
 - [Nodes that were cut off during a move of the archive dropped payments into the old stores](cut-off-during-a-move.md)
 - [Behind nginx, a statement that was cut short looked whole](cut-statement-looks-whole.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)

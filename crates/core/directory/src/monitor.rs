@@ -255,10 +255,11 @@ impl ClusterMonitor {
             && self.unreported.get(&group).is_some_and(|&since| now >= since + 2 * DOWN_AFTER)
     }
 
-    /// Whether the node's replica leads, or its leader has lately reported that it answers promptly.
+    /// Whether the node's replica leads, or its leader has lately reported it as a voter that answers promptly.
     pub fn takes_part(&self, now: Now, node: NodeId, replica: &ReplicaReport) -> bool {
         let hears_it = |it: &GroupFigures| {
-            it.is_fresh(now) && it.leader != node && !it.report.slow_voters.contains(&node)
+            let is_voter = it.report.route.membership.voters().any(|id| id.node == node);
+            is_voter && it.is_fresh(now) && it.leader != node && !it.report.slow_voters.contains(&node)
         };
         replica.state == ReplicaState::Leading || self.figures(replica.route.group).is_some_and(hears_it)
     }

@@ -25,6 +25,8 @@ pub(super) struct Mover {
     id: ReplicaId,
     /// An order from the directory that has yet to be carried out, and when it arrived.
     order: Option<(GroupChange, Now)>,
+    /// The last repair that lapsed because its new node did not answer.
+    lapsed: Option<GroupChange>,
 }
 
 pub(super) enum MoveStep {
@@ -38,7 +40,7 @@ struct NotYet;
 
 impl Mover {
     pub fn new(group: GroupId, id: ReplicaId) -> Self {
-        Self { group, id, order: None }
+        Self { group, id, order: None, lapsed: None }
     }
 
     pub fn take_order(&mut self, now: Now, order: GroupChange) {
@@ -66,6 +68,13 @@ impl Mover {
         } else if let Some((order, since)) = order {
             let step = self.carry_out(io, (order.step, since), &leader, state);
             self.order = (step.is_err() && io.now < since + ALIVE_FOR).then_some((order, since));
+            let is_repair = matches!(order.step, ChangeKind::Move { from, .. }
+                if from.and_then(|it| membership.on(it)).is_none_or(|it| it.id != self.id && !leader.is_alive(it.id)));
+            if step.is_err() && self.order.is_none() && is_repair && state.open_split.is_none() {
+                // The directory still hears that node if it orders the same again, so another voter may reach it.
+                let is_repeated = self.lapsed.replace(order) == Some(order);
+                return is_repeated.then(|| hand_over(&leader)).flatten();
+            }
             step.ok()?
         } else if let Some(learner) = membership.learner() {
             advance_learner(io, learner, &leader).map(MoveStep::Propose)
