@@ -46,7 +46,8 @@ impl Archive {
 async fn sizes(archive: &Archive, folder: &str) -> Result<BTreeMap<String, u64>> {
     let mut sizes = BTreeMap::new();
     let note = |name: String, size| {
-        if folder == EXPORTS || names::is_permanent(&name) || name.ends_with("/watermark") {
+        let is_about_time = ["/watermark", "/went-back"].iter().any(|end| name.ends_with(end));
+        if folder == EXPORTS || names::is_permanent(&name) || is_about_time {
             sizes.insert(name, size);
         }
     };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_archive_rules::BrokenRule;
+use tollgate_archive_rules::{BrokenRule, names};
 use tollgate_payment::LedgerId;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -21,6 +21,12 @@ pub enum Error {
     Busy,
     #[error("the archive is damaged: {name}: {why}")]
     Damaged { name: String, why: String },
+    #[error(
+        "{name} has a payment at or below an earlier watermark, as after a start from a backup. The file is sound, so keep \
+         it. If there was such a start, create the empty file {} in every store",
+        names::went_back(*epoch)
+    )]
+    BelowWatermark { name: String, epoch: u32 },
     #[error("the archive is another ledger's: {name} belongs to {found}, not {expected}")]
     OtherLedger { name: String, found: LedgerId, expected: LedgerId },
     #[error("{name} is in archive format {version}, which this build cannot read")]

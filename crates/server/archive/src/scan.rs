@@ -181,8 +181,8 @@ impl Archive {
             }
             if let Some(header) = self.read_header(&name, depth).await? {
                 check_link(&name, &header, &cursor)?;
-                if header.earliest <= survey.watermark {
-                    return Err(Error::damaged(&name, "it has a payment at or below an earlier watermark"));
+                if header.earliest <= survey.watermark && !self.went_back(origin.epoch).await? {
+                    return Err(Error::BelowWatermark { name, epoch: origin.epoch });
                 }
                 unvisited.remove(&cursor.position);
                 new_streams.extend(header.new_stream(self.ledger()));

@@ -14,7 +14,7 @@ impl Archive {
         self.store.create(&names::went_back(self.epoch().number), Bytes::new()).await.map(drop)
     }
 
-    pub async fn went_back(&self) -> Result<bool> {
-        Ok(self.store.get(&names::went_back(self.epoch().number)).await?.is_some())
+    pub async fn went_back(&self, epoch: u32) -> Result<bool> {
+        Ok(self.store.get(&names::went_back(epoch)).await?.is_some())
     }
 }

@@ -111,7 +111,7 @@ impl Sorter {
                 };
                 // The hash chain covers the rows' timestamps, but not the header's.
                 let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
-                waiting.extend(walk.pass(&SegmentHeader { earliest, ..header })?);
+                waiting.extend(walk.pass(&SegmentHeader { earliest, ..header }).await?);
                 if payments.iter().any(|it| it.timestamp > to) {
                     first_unfinished.get_or_insert(start);
                 }

@@ -74,7 +74,7 @@ impl<V: FnMut(Accepted)> Reader<'_, V> {
         while walk.place.watermark < last
             && let Some(Segment { header, payments }) = self.source.segment_at(&walk.place.cursor).await?
         {
-            new_streams.extend(walk.pass(&header)?);
+            new_streams.extend(walk.pass(&header).await?);
             let is_wanted = |it: &Accepted| self.range.contains(&it.id) && self.times.contains(&it.timestamp);
             payments.into_iter().filter(is_wanted).for_each(&mut *self.visit.lock());
         }

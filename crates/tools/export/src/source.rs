@@ -96,6 +96,11 @@ impl Source {
         &self.lineage.last().expect("there is an epoch").0
     }
 
+    /// Whether the epoch's cluster was started from a backup.
+    pub async fn went_back(&self) -> Result<bool> {
+        Ok(self.stores.went_back(self.epoch().number).await?)
+    }
+
     /// Like [`Archive::segment_at`].
     pub async fn segment_at(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {
         Ok(self.stores.find(|archive| archive.segment_at(cursor)).await?)
@@ -184,8 +189,12 @@ impl Source {
         Ok(None)
     }
 
+    /// One that rests on a false watermark counts as absent, and so is made again.
     pub(crate) async fn manifest(&self, stamp: Stamp) -> Result<Option<Manifest>> {
-        Ok(self.read_json::<Manifest>(&stamp.manifest()).await?.filter(|it| it.stamp() == stamp))
+        match self.read_json::<Manifest>(&stamp.manifest()).await?.filter(|it| it.stamp() == stamp) {
+            Some(manifest) if walk::has_missed_payments(&self.stores, &manifest.frontier).await? => Ok(None),
+            manifest => Ok(manifest),
+        }
     }
 
     /// A damaged file counts as absent, since it can be made again.

@@ -23,6 +23,8 @@ pub(crate) struct Stores {
     needs_all: bool,
     /// The epochs of the history that is being read.
     epochs: Arc<[Epoch]>,
+    /// Those of them whose cluster was started from a backup.
+    gone_back: Arc<OnceCell<BTreeSet<u32>>>,
 }
 
 struct Member {
@@ -44,6 +46,7 @@ impl Stores {
             reads: Semaphore::new(READS_AT_ONCE).into(),
             needs_all: false,
             epochs: [].into(),
+            gone_back: Arc::default(),
         }
     }
 
@@ -53,7 +56,21 @@ impl Stores {
     }
 
     pub fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
-        Self { epochs: epochs.collect(), ..self }
+        Self { epochs: epochs.collect(), gone_back: Arc::default(), ..self }
+    }
+
+    /// Whether any store [says so](Archive::went_back). They are asked once.
+    pub async fn went_back(&self, epoch: u32) -> Result<bool> {
+        let ask = || async {
+            let mut gone_back = BTreeSet::new();
+            for &Epoch { number, .. } in self.epochs.iter() {
+                if self.on_each(|archive| archive.went_back(number)).await?.contains(&true) {
+                    gone_back.insert(number);
+                }
+            }
+            Result::<_>::Ok(gone_back)
+        };
+        Ok(self.gone_back.get_or_try_init(ask).await?.contains(&epoch))
     }
 
     /// The cut of the cursor's epoch, if the next epoch says that the stream is complete up to that time there.

@@ -1,11 +1,14 @@
 //! Following streams from a frontier, through their splits.
+//!
+//! A cluster that was started from a backup has stored watermarks above payments that it had forgotten, and its newest disks may
+//! have uploaded those since. Timestamps still ascend within a stream, so in such an epoch the next segment caps each watermark.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive::{Error as ArchiveError, IdleMark, SegmentHeader, names};
 
-use crate::Result;
 use crate::manifest::{Frontier, Place};
 use crate::stores::Stores;
+use crate::{Error, Result};
 
 const STREAMS_AT_ONCE: usize = 32;
 
@@ -14,6 +17,11 @@ pub(crate) struct Walk<'a> {
     stores: &'a Stores,
     frontier: &'a Frontier,
     marks: Vec<Option<IdleMark>>,
+    went_back: bool,
+    /// The frontier's reader has taken the stream to be complete up to this time.
+    counted: u64,
+    /// The highest watermark that is stored for this place or an earlier one.
+    claimed: u64,
     pub place: Place,
 }
 
@@ -21,27 +29,50 @@ impl<'a> Walk<'a> {
     pub async fn begin(stores: &'a Stores, frontier: &'a Frontier, place: Place) -> Result<Self> {
         let cursor = place.cursor;
         let marks = stores.on_each(|archive| archive.idle_mark_in(cursor.epoch, cursor.shard())).await?;
-        let mut walk = Self { stores, frontier, marks, place };
-        walk.arrive(place);
+        let (went_back, counted) =
+            (stores.went_back(cursor.epoch).await?, place.watermark.min(frontier.time));
+        let mut walk = Self { stores, frontier, marks, went_back, counted, claimed: 0, place };
+        walk.arrive(place).await?;
         Ok(walk)
     }
 
     /// Moves to the end of the next segment. Returns the stream that it splits off, unless the frontier has that one.
-    pub fn pass(&mut self, header: &SegmentHeader) -> Result<Option<Place>> {
-        if header.earliest <= self.place.watermark {
-            let why = "it has a payment at or below an earlier watermark".into();
-            return Err(ArchiveError::Damaged { name: names::segment(&header.start), why }.into());
+    pub async fn pass(&mut self, header: &SegmentHeader) -> Result<Option<Place>> {
+        let passed = self.place.watermark.max(self.counted);
+        if header.earliest <= passed {
+            let (name, epoch) = (names::segment(&header.start), header.start.epoch);
+            return Err(ArchiveError::BelowWatermark { name, epoch }.into());
         }
-        self.arrive(Place { cursor: header.end, watermark: self.place.watermark.max(header.watermark) });
-        let new =
-            header.new_stream(self.stores.ledger()).map(|(cursor, watermark)| Place { cursor, watermark });
+        self.arrive(Place { cursor: header.end, watermark: header.watermark }).await?;
+        let new = header.new_stream(self.stores.ledger());
+        let new = new.map(|(cursor, inherited)| Place { cursor, watermark: inherited.max(self.counted) });
         Ok(new.filter(|new| self.frontier.streams.iter().all(|it| it.cursor.shard() != new.cursor.shard())))
     }
 
-    fn arrive(&mut self, Place { cursor, watermark }: Place) {
+    async fn arrive(&mut self, Place { cursor, watermark }: Place) -> Result<()> {
         let here = self.marks.iter().flatten().filter(|mark| mark.at == cursor);
-        let proved = here.map(|mark| mark.watermark).chain(self.stores.cut_reached_at(&cursor));
-        self.place = Place { cursor, watermark: proved.fold(watermark, u64::max) };
+        self.claimed = here.map(|mark| mark.watermark).fold(self.claimed.max(watermark), u64::max);
+        let mut believed = self.claimed;
+        if self.went_back
+            && let Some(next) = self.stores.find(|archive| archive.header_at(&cursor)).await?
+        {
+            let has_payments = next.end.serial > next.start.serial;
+            believed = if has_payments { believed.min(next.earliest.saturating_sub(1)) } else { 0 };
+        }
+        self.place =
+            Place { cursor, watermark: believed.max(self.stores.cut_reached_at(&cursor).unwrap_or(0)) };
+        Ok(())
+    }
+}
+
+/// Whether a payment at or below the frontier's time has been archived beyond it, after a start from a backup.
+pub(crate) async fn has_missed_payments(stores: &Stores, frontier: &Frontier) -> Result<bool> {
+    if !stores.went_back(frontier.epoch).await? {
+        return Ok(false);
+    }
+    match reach(stores, frontier, frontier.time, 0).await {
+        Err(Error::Archive(ArchiveError::BelowWatermark { .. })) => Ok(true),
+        reached => reached.map(|_| false),
     }
 }
 
@@ -55,7 +86,7 @@ pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments:
             while walk.place.watermark < time || passed < segments {
                 let cursor = walk.place.cursor;
                 let Some(header) = stores.find(|archive| archive.header_at(&cursor)).await? else { break };
-                waiting.extend(walk.pass(&header)?);
+                waiting.extend(walk.pass(&header).await?);
                 passed += 1;
             }
             lowest = lowest.min(walk.place.watermark);

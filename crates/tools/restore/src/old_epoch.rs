@@ -53,7 +53,7 @@ impl OldEpoch {
             );
             archives.push(archive);
         }
-        let went_back = try_join_all(archives.iter().map(Archive::went_back)).await?.contains(&true);
+        let went_back = source.went_back().await?;
         Ok(Self { names, stores, archives, source, followers: Vec::new(), went_back })
     }
 

@@ -6,3 +6,4 @@ mod exporter;
 mod programs;
 mod support;
 mod unspent;
+mod went_back;
