@@ -76,6 +76,7 @@
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
 - [`wallet balance` said 0 for a busy key that had a million](false-balance-of-a-busy-key.md)
 - [Late answers made a replica say that it is current](false-current.md)
+- [After a start from a backup, a restore called a sound segment damaged](false-watermarks.md)
 - [After a power cut, `feed --cursor` had skipped payments for good](feed-cursor-outruns-its-output.md)
 - [`feed --since now --cursor` skipped payments after a stop in its first second](feed-cursor-saved-late.md)
 - [On a link of 1 Mbit/s, a reader of the feed that was behind never caught up](feed-on-a-narrow-link.md)
@@ -156,6 +157,7 @@
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [Revoking tokens could stop a cluster for good](lease-outlasted-by-its-renewal.md)
+- [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
 - [A stranger flooded a node's log](log-flood.md)
@@ -179,6 +181,7 @@
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
+- [`move-archive` passed a copy that was filled with zeros](move-passes-zeros.md)
 - [`move-archive` passed an incomplete copy, and old stores that it had not told](move-takes-an-incomplete-copy.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
@@ -191,6 +194,7 @@
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
 - [A node with a lossy or narrow link kept leading](node-with-a-bad-link-keeps-leading.md)
+- [Nodes dropped payments into clones of every store, although the witnesses had the true ones](nodes-on-clones.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
@@ -325,6 +329,7 @@
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
 - [A revoked token still got some answers](revoked-token-gets-answers.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
+- [A restore missed a rotation of which no trace was left](rotation-without-a-trace.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
 - [The Rust client's payments expired after its machine had slept](rust-client-after-a-sleep.md)
 - [The Rust client's large batches never passed a narrow link](rust-client-on-a-narrow-link.md)

@@ -9,7 +9,7 @@
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
-- [Clones of every store pass for the archive](clones-of-every-store.md)
+- [Clones of every store pass for the archive, if the witnesses use them too](clones-of-every-store.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
@@ -27,7 +27,6 @@
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
-- [A restore misses a rotation of which no trace is left](rotation-without-a-trace.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)

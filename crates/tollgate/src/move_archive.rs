@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tollgate_archive::{Error, MovingStore, StoreAddress, names};
+use tollgate_archive::{CopyCheck, Error, MovingStore, StoreAddress, names};
 use tollgate_node::ArchiveLocation;
 use toml::Table;
 
@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
     let shared = shared_settings(&args.stores.admin_dir, &new[0])?;
     let old = args.find_old(&new, shared.is_some()).await?;
 
-    args.check_copied(&old, &new).await.context("nothing has changed")?;
+    args.check_copied(&old, &new, CopyCheck::Contents).await.context("nothing has changed")?;
     for (name, store) in &old {
         let told = store.leave_for(addresses.clone()).await;
         if args.unless_given_up(told.with_context(|| format!("cannot write to {name}")))?.is_some() {
@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     // A node that was taken for dead may have written until now.
-    args.check_copied(&old, &new).await.context("the move is not finished")?;
+    args.check_copied(&old, &new, CopyCheck::Sizes).await.context("the move is not finished")?;
     for (location, store) in locations.iter().zip(&new) {
         store.take_up().await.with_context(|| format!("cannot write to {location}"))?;
         println!("{location} is now an original store of the archive. Never throw it away.");
@@ -122,12 +122,12 @@ impl Args {
         Ok(old)
     }
 
-    async fn check_copied(&self, old: &LeftStores, new: &[MovingStore]) -> Result<()> {
+    async fn check_copied(&self, old: &LeftStores, new: &[MovingStore], check: CopyCheck) -> Result<()> {
         if self.give_up_old_stores {
             return Ok(());
         }
         for (name, store) in old {
-            if let Some(file) = store.file_lacking_in(new).await? {
+            if let Some(file) = store.file_lacking_in(new, check).await? {
                 bail!(
                     "no new store has {file} whole. Stop all nodes, copy what has changed in {name}, and repeat this command. {OR_GIVE_UP}"
                 );

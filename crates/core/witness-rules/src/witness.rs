@@ -17,6 +17,8 @@ pub enum Record {
     Restore(BTreeSet<String>),
     /// The name of a node or witness that has been removed. Since format 26.
     Revoked(String),
+    /// The number of a rotation of the issuer that every store has had. Since format 26.
+    Rotation(u32),
 }
 
 impl Record {
@@ -37,6 +39,7 @@ pub struct Witness {
     marks: BTreeMap<GroupId, Mark>,
     restores: BTreeSet<BTreeSet<String>>,
     revoked: BTreeSet<String>,
+    last_rotation: u32,
     unsynced: Vec<Record>,
 }
 
@@ -44,9 +47,17 @@ impl Witness {
     /// The `stored` records must be synced, since the last process may have died between its write and its sync.
     pub fn start(start: WitnessStart, stored: impl IntoIterator<Item = Record>) -> Self {
         let answered = Answered::by(start.incarnation);
-        let (marks, restores, revoked, unsynced) = Default::default();
-        let mut witness =
-            Self { start, standing: Standing::Unchecked, answered, marks, restores, revoked, unsynced };
+        let (marks, restores, revoked, last_rotation, unsynced) = Default::default();
+        let mut witness = Self {
+            start,
+            standing: Standing::Unchecked,
+            answered,
+            marks,
+            restores,
+            revoked,
+            last_rotation,
+            unsynced,
+        };
         stored.into_iter().for_each(|record| witness.take(record));
         witness.unsynced.clear();
         witness
@@ -112,6 +123,15 @@ impl Witness {
         &self.revoked
     }
 
+    /// A restore then notices if the archive has lost that rotation.
+    pub fn note_rotation(&mut self, number: u32) {
+        self.take(Record::Rotation(number));
+    }
+
+    pub fn last_rotation(&self) -> u32 {
+        self.last_rotation
+    }
+
     pub fn has_unsynced(&self) -> bool {
         !self.unsynced.is_empty()
     }
@@ -129,6 +149,7 @@ impl Witness {
         marks
             .chain(restores)
             .chain(revoked)
+            .chain((self.last_rotation > 0).then_some(Record::Rotation(self.last_rotation)))
             .chain((self.standing == Standing::Retired).then_some(Record::Retired))
     }
 
@@ -152,7 +173,12 @@ impl Witness {
             Record::Retired if self.standing != Standing::Retired => self.standing = Standing::Retired,
             Record::Restore(stores) if self.restores.insert(stores.clone()) => {}
             Record::Revoked(name) if self.revoked.insert(name.clone()) => {}
-            Record::Mark(..) | Record::Retired | Record::Restore(_) | Record::Revoked(_) => return,
+            Record::Rotation(number) if *number > self.last_rotation => self.last_rotation = *number,
+            Record::Mark(..)
+            | Record::Retired
+            | Record::Restore(_)
+            | Record::Revoked(_)
+            | Record::Rotation(_) => return,
         }
         self.unsynced.push(record);
     }

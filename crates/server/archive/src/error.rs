@@ -47,6 +47,11 @@ pub enum Error {
          `tollgate move-archive`"
     )]
     OnlyCopies,
+    #[error(
+        "this node does not share its archive with the witnesses, so one side has clones. Give every node and witness the \
+         true stores"
+    )]
+    UnseenByWitnesses,
     #[error("the archive has moved from this store to {to}. Name those in its place")]
     MovedAway { to: String },
     #[error(

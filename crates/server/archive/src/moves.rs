@@ -5,14 +5,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tollgate_archive_rules::{Epoch, names};
 use tollgate_payment::LedgerId;
 
 use crate::archive::{encode_json, read_epochs, read_json};
 use crate::mirrors::checked_file;
-use crate::{Archive, ArchiveManifest, Error, Result, Store};
+use crate::{Archive, ArchiveManifest, Error, Finding, Result, Store};
+
+const READS_AT_ONCE: usize = 16;
+
+/// What shows that a file has been copied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CopyCheck {
+    Contents,
+    /// Only a copy of another size is read.
+    Sizes,
+}
 
 /// How to reach a store. It holds no credentials.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,21 +110,27 @@ impl MovingStore {
         }
     }
 
-    /// A file of the ledger that this store has, and none of the `others`. A copy of another size counts only if it is sound.
-    pub async fn file_lacking_in(&self, others: &[Self]) -> Result<Option<String>> {
+    /// A file of the ledger that this store has, and of which the `others` have no copy, or only worse ones.
+    pub async fn file_lacking_in(&self, others: &[Self], check: CopyCheck) -> Result<Option<String>> {
         for &Epoch { number, .. } in &self.epochs {
             let shards = self.store.numbered_folders(&names::streams(number), 16).await?;
             let streams = shards.into_iter().map(|shard| names::stream(number, shard));
             // Only one folder's names are held at a time.
             for folder in streams.chain([names::ids(number), names::rotations(number)]) {
-                let mut lacking = BTreeSet::new();
-                self.store.visit(&folder, |name, size| _ = lacking.insert((name, size))).await?;
-                for other in others {
-                    other.store.visit(&folder, |name, size| _ = lacking.remove(&(name, size))).await?;
+                let mut suspects = BTreeSet::new();
+                self.store.visit(&folder, |name, size| _ = suspects.insert((name, size))).await?;
+                for other in others.iter().filter(|_| check == CopyCheck::Sizes) {
+                    other.store.visit(&folder, |name, size| _ = suspects.remove(&(name, size))).await?;
                 }
-                for (name, _) in lacking.into_iter().filter(|(name, _)| names::is_permanent(name)) {
-                    if !try_join_all(others.iter().map(|it| it.has_sound(&name))).await?.contains(&true) {
-                        return Ok(Some(name));
+                let suspects = suspects.into_iter().filter(|(name, _)| names::is_permanent(name));
+                let mut reads = stream::iter(suspects)
+                    .map(async |(name, _)| {
+                        self.is_lacking_in(others, &name).await.map(|is| is.then_some(name))
+                    })
+                    .buffer_unordered(READS_AT_ONCE);
+                while let Some(lacking) = reads.try_next().await? {
+                    if lacking.is_some() {
+                        return Ok(lacking);
                     }
                 }
             }
@@ -122,10 +138,15 @@ impl MovingStore {
         Ok(None)
     }
 
-    async fn has_sound(&self, name: &str) -> Result<bool> {
-        match checked_file(&self.store, self.ledger(), name).await {
+    async fn is_lacking_in(&self, others: &[Self], name: &str) -> Result<bool> {
+        let copies = others.iter().map(|it| checked_file(&it.store, self.ledger(), name));
+        match Finding::ask_in_turn(copies).await.known() {
+            Err(Error::Damaged { .. }) => {}
+            copy => return Ok(copy?.is_none()),
+        }
+        match checked_file(&self.store.clone().with_only_proved_damage(), self.ledger(), name).await {
             Err(Error::Damaged { .. }) => Ok(false),
-            file => Ok(file?.is_some()),
+            own => Ok(own?.is_some()),
         }
     }
 

@@ -1,7 +1,8 @@
 //! Telling the stores that are the archive from complete copies of them, such as mounted backups.
 //!
 //! No node can see the difference, so it is stated: when an epoch begins, and by the operator after a move. The statement is
-//! a file that names the store's [identity](Archive::identity). A copy has that file too, but another identity.
+//! a file that names the store's [identity](Archive::identity). A copy has that file too, but another identity. It is empty,
+//! unless a restore has withdrawn it.
 
 use bytes::Bytes;
 use tollgate_archive_rules::{Epoch, names};
@@ -9,11 +10,26 @@ use tollgate_archive_rules::{Epoch, names};
 use crate::archive::{encode_json, read_json};
 use crate::{Archive, Error, Result, Store, moves::read_manifest};
 
+const WITHDRAWN: &str = "A restore has left this store behind.\n";
+
 impl Archive {
     /// States that this very store is the archive, and will not be thrown away.
     pub async fn declare_original(store: &Store) -> Result<()> {
         read_manifest(store, None).await?;
-        store.create(&statement(store).await?, Bytes::new()).await.map(drop)
+        let name = statement(store).await?;
+        if !store.create(&name, Bytes::new()).await? && !is_original(store).await? {
+            store.replace(&name, Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// States that the restored cluster does not use this store.
+    pub async fn declare_left_behind(&self) -> Result<()> {
+        self.store.replace(&statement(&self.store).await?, WITHDRAWN.into()).await
+    }
+
+    pub async fn is_left_behind(&self) -> Result<bool> {
+        Ok(self.store.get(&statement(&self.store).await?).await?.is_some_and(|it| !it.is_empty()))
     }
 
     pub async fn is_original(&self) -> Result<bool> {
@@ -67,7 +83,7 @@ impl Archive {
 }
 
 pub(crate) async fn is_original(store: &Store) -> Result<bool> {
-    Ok(store.stamp(&statement(store).await?).await?.is_some())
+    Ok(store.get(&statement(store).await?).await?.is_some_and(|it| it.is_empty()))
 }
 
 async fn identity(store: &Store) -> Result<String> {

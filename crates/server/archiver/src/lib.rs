@@ -8,6 +8,7 @@
 //! The archiver reaches the rest of its node through [`ArchivingLanes`], and other nodes through [`Peers`].
 
 mod archiver;
+mod clones;
 mod cold_start;
 mod compare;
 mod export_lag;

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store, names};
 use tollgate_directory::Genesis;
 
+use crate::clones::Denials;
 use crate::health::ArchiveHealth;
 use crate::known_stores::KnownStores;
 use crate::location::{self, ArchiveLocation};
@@ -40,6 +41,7 @@ pub struct NodeArchive {
     /// One store for each location, or else one that discards.
     pub(crate) stores: Mirrors,
     pub(crate) lease: WriteLease,
+    pub(crate) denials: Denials,
     /// One attempt at a time for each store, since an attempt on a mount that hangs keeps its thread.
     opening: Vec<Arc<Semaphore>>,
     /// For each store, the looks for other nodes' probes.
@@ -99,6 +101,7 @@ impl NodeArchive {
             runtime: runtime.handle().clone(),
             stores: Mirrors::new(count).with_upload_skew(UPLOAD_SKEW),
             lease: WriteLease::new(count),
+            denials: Denials::new(count),
             opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
             looks: (0..count).map(|_| Semaphore::new(LOOKS_AT_ONCE)).collect(),
             health: ArchiveHealth::default(),

@@ -17,7 +17,7 @@
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
 //! That is enough to read. The [leave to write](crate::write_lease) takes most of the panel, or else one of it and most of the
-//! directory's voters.
+//! directory's voters. [The witnesses can deny it](crate::clones).
 //!
 //! A node whose record of its stores is damaged believes a store only once another node does. A store that takes no probe can
 //! still be [confirmed for reading](confirm_for_reading).
@@ -36,6 +36,7 @@ use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
 use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 
 use crate::archiver::Archiver;
+use crate::clones::ask_witnesses;
 use crate::health::Work;
 use crate::node_archive::NodeArchive;
 use crate::peers::{ArchiveCall, Peers};
@@ -59,7 +60,7 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
-    let NodeArchive { stores, locations, known, health, .. } = &*archiver.archive;
+    let NodeArchive { stores, locations, known, health, denials, .. } = &*archiver.archive;
     let (mut pause, mut pause_while_new, mut was_alone) = (FIRST_RETRY, Duration::ZERO, false);
     let mut addressed = None;
     loop {
@@ -95,13 +96,16 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
             known.save(locations);
         }
         sleep(LEAST_PAUSE).await;
+        pause = FIRST_RETRY;
+        if denials.is_awaited(number) {
+            continue;
+        }
         // A new store is compared only once the whole panel uses it, and until then the loss of the other is an outage.
         let is_new = stores.stores()[number].is_write_only();
         pause_while_new =
             if is_new { (2 * pause_while_new).clamp(LEAST_PAUSE, USUAL_PAUSE) } else { Duration::ZERO };
         let whole = if is_new { pause_while_new } else { USUAL_PAUSE };
         _ = timeout(whole - LEAST_PAUSE, stores.stores()[number].doubted()).await;
-        pause = FIRST_RETRY;
     }
 }
 
@@ -142,7 +146,8 @@ async fn check(
             false => Err(Error::StoresForgotten { why }),
         },
         Ok(left) if answers.is_confirmed() => {
-            if is_replaced && let Err(error) = find_an_original(&archiver.archive).await {
+            let needs_original = is_replaced || may_be_left_behind(&archiver.archive, number).await;
+            if needs_original && let Err(error) = find_an_original(&archiver.archive).await {
                 store.distrust();
                 return (Err(error), false);
             }
@@ -182,7 +187,7 @@ async fn check(
         }
     };
     let result = match (result, probe) {
-        (Ok(()), Some(probe)) => renew_lease(archiver, number, probe, &answers, asked).await,
+        (Ok(()), Some(probe)) => renew_lease(archiver, genesis, number, probe, &answers, asked).await,
         (result, _) => result,
     };
     (result, answers.has_other_archive())
@@ -192,6 +197,7 @@ async fn check(
 /// the panel must still see the probe, which shows that the archive has not moved: that takes them all.
 async fn renew_lease(
     archiver: &Archiver,
+    genesis: &Genesis,
     number: usize,
     probe: Probe,
     panel: &Answers,
@@ -204,7 +210,11 @@ async fn renew_lease(
             return Err(panel.complaint());
         }
     }
-    archiver.archive.lease.renew(number, asked);
+    let NodeArchive { lease, denials, .. } = &*archiver.archive;
+    ask_witnesses(archiver, genesis, number, probe).await.inspect_err(|_| lease.end(number))?;
+    if !denials.is_awaited(number) {
+        lease.renew(number, asked);
+    }
     Ok(())
 }
 
@@ -277,6 +287,13 @@ async fn adopt(
     store.confirm(left).await;
     known.set_candidate(number, candidate);
     Ok(())
+}
+
+/// A restored cluster's nodes know no store yet, and so would take one of the old cluster's for their own.
+async fn may_be_left_behind(archive: &NodeArchive, number: usize) -> bool {
+    let Some(store) = archive.stores.stores()[number].opened() else { return true };
+    archive.known.identity(number).is_none()
+        && !matches!(timeout(PROBE_WITHIN, store.is_left_behind()).await, Ok(Ok(false)))
 }
 
 /// Every write goes to every store, so nothing is lost with the copies while one store is an original.

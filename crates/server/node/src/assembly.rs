@@ -335,6 +335,7 @@ impl<'a> Parts<'a> {
             view: self.view.subscribe(),
             lanes: self.lanes.clone(),
             archiver: self.archiver.clone(),
+            witnesses: self.witnesses.clone(),
         };
         // Not on the archive's runtime: a store that hangs must not keep a stolen key in force.
         tokio::spawn(rotator.run());

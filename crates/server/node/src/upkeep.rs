@@ -15,7 +15,7 @@ use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
 use tollgate_process as process;
 use tollgate_topology::NodeId;
-use tollgate_witness::{REVOCATIONS_FORMAT, WitnessAddress, WitnessClient};
+use tollgate_witness::{REVOCATIONS_FORMAT, ROTATIONS_FORMAT, WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
 use crate::footprint::{Footprint, forgo_huge_pages, purge};
@@ -108,6 +108,9 @@ impl ViewFollower {
         trust(&self.identity, view);
         if view.format.uses(REVOCATIONS_FORMAT) {
             self.witnesses.revoke(view.revoked_names().map(String::from).collect());
+        }
+        if view.format.uses(ROTATIONS_FORMAT) {
+            self.witnesses.note_rotation(view.rotations.finished().len() as u32);
         }
         self.access.update_keyring(view);
     }

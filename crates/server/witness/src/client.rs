@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::{io, net::IpAddr, time::Duration};
 
 use parking_lot::{Mutex, RwLock};
@@ -77,6 +77,8 @@ struct Caller {
     deliver: Box<dyn Fn(MarkReply) + Send + Sync>,
     /// Every channel begins with these names, so a witness refuses them before it answers this node.
     revoked: RwLock<BTreeSet<String>>,
+    /// Every channel begins with this too, unless it is zero.
+    last_rotation: AtomicU32,
     packets: AtomicU64,
     bytes: AtomicU64,
 }
@@ -114,8 +116,17 @@ impl WitnessClient {
         deliver: impl Fn(MarkReply) + Send + Sync + 'static,
     ) -> Self {
         let (runtime, deliver, packets, bytes) = (Handle::current(), Box::new(deliver), 0.into(), 0.into());
-        let caller =
-            Caller { identity, from, cluster, runtime, deliver, revoked: RwLock::default(), packets, bytes };
+        let caller = Caller {
+            identity,
+            from,
+            cluster,
+            runtime,
+            deliver,
+            revoked: RwLock::default(),
+            last_rotation: 0.into(),
+            packets,
+            bytes,
+        };
         Self { caller: Arc::new(caller), lines: Arc::default() }
     }
 
@@ -163,6 +174,14 @@ impl WitnessClient {
         if !self.caller.revoked.read().is_superset(&names) {
             self.caller.revoked.write().extend(names);
             let messages = self.caller.revocations();
+            self.lines.read().values().for_each(|it| it.line.send(&self.caller, &messages));
+        }
+    }
+
+    /// Tells every witness that all stores have this rotation. [`crate::ROTATIONS_FORMAT`] must be in use.
+    pub fn note_rotation(&self, number: u32) {
+        if self.caller.last_rotation.fetch_max(number, Relaxed) < number {
+            let messages = Messages::of(&Request::NoteRotation(number));
             self.lines.read().values().for_each(|it| it.line.send(&self.caller, &messages));
         }
     }
@@ -269,6 +288,9 @@ impl Line {
         if !caller.revoked.read().is_empty() {
             reader.channel.ask(&caller.revocations());
         }
+        if let number @ 1.. = caller.last_rotation.load(Relaxed) {
+            reader.channel.ask(&Messages::of(&Request::NoteRotation(number)));
+        }
         let former = std::mem::replace(&mut *self.state.lock(), LineState::Up(reader.channel.clone()));
         if let LineState::Down { waiting } = former {
             waiting.iter().rev().for_each(|messages| self.send(caller, messages));
@@ -282,7 +304,7 @@ impl Line {
                 }
                 Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
                 Reply::Revoked(names) => *self.refused.lock() = names,
-                Reply::RivalRestore(_) | Reply::Reminded => {}
+                Reply::RivalRestore(_) | Reply::Reminded | Reply::LastRotation(_) | Reply::SeesProbe(_) => {}
             }
             Ok(())
         };

@@ -19,7 +19,7 @@ use crate::disk::Disk;
 use crate::hearing::Hearing;
 use crate::revoked::REVOCATIONS_FORMAT;
 use crate::uncopied::Uncopied;
-use crate::wire::{Reply, Request, WitnessStatus};
+use crate::wire::{ROTATIONS_FORMAT, Reply, Request, WitnessStatus};
 
 type AfterSync = Box<dyn FnOnce() + Send>;
 
@@ -210,6 +210,11 @@ impl Desk {
                 self.witness.revoke(names);
                 Reply::Revoked(self.witness.revoked().clone())
             }
+            Request::NoteRotation(number) => {
+                self.witness.note_rotation(number);
+                Reply::LastRotation(self.witness.last_rotation())
+            }
+            Request::SeekProbe(_) => unreachable!("the lookout answers it"),
             Request::RequireFormat(format) => {
                 self.disk.require_format(format, &mut self.witness)?;
                 Reply::Status(self.status())
@@ -223,6 +228,9 @@ impl Desk {
             self.identity.revoke(self.witness.revoked().clone());
             // A new disk begins in the oldest format.
             self.disk.require_format(REVOCATIONS_FORMAT, &mut self.witness)?;
+        }
+        if self.witness.last_rotation() > 0 {
+            self.disk.require_format(ROTATIONS_FORMAT, &mut self.witness)?;
         }
         let began = Instant::now();
         let bytes = self.disk.sync(&mut self.witness)?;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, net::Ipv4Addr, time::Duration};
 
-use tollgate_mesh::{Channel, Messages};
+use tollgate_mesh::{Channel, ChannelReader, Messages};
 use tollgate_pki::{Authority, Role};
 use tollgate_topology::GroupId;
 use tollgate_witness_rules::Mark;
@@ -38,6 +38,14 @@ pub async fn admit_restore(
     }
 }
 
+/// The number of the issuer's last rotation that the witness has heard of. It must have [`crate::ROTATIONS_FORMAT`].
+pub async fn last_rotation(authority: &Authority, cluster: ClusterId, address: &str) -> io::Result<u32> {
+    match call(authority, cluster, address, Request::NoteRotation(0)).await? {
+        Reply::LastRotation(number) => Ok(number),
+        _ => Err(io::Error::other(MISFIT)),
+    }
+}
+
 fn all_marks(reply: Reply) -> io::Result<AllMarks> {
     match reply {
         Reply::AllMarks(status, marks) => Ok((status, marks)),
@@ -54,12 +62,21 @@ async fn call(
     let identity = authority.operator().map_err(io::Error::other)?;
     let reader =
         Channel::dial(&identity, Ipv4Addr::UNSPECIFIED.into(), address, Role::Witness, cluster).await?;
+    exchange(reader, request, ANSWER_WITHIN).await
+}
+
+/// Uses a channel for one request.
+pub(crate) async fn exchange(
+    reader: ChannelReader,
+    request: Request,
+    patience: Duration,
+) -> io::Result<Reply> {
     reader.channel.ask(&Messages::of(&request));
     let mut answer = None;
     let take = |reply| {
         answer = Some(reply);
         Err(io::Error::other("one reply is enough"))
     };
-    let ending = reader.run(ANSWER_WITHIN, take).await;
+    let ending = reader.run(patience, take).await;
     answer.ok_or(ending)
 }

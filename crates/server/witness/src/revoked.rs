@@ -11,10 +11,10 @@ use futures::future::{join_all, select_all};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Archive, ArchiveLimits, WitnessCopy};
-use tollgate_mesh::Messages;
 use tollgate_pki::Identity;
 use tollgate_witness_rules::Record;
 
+use crate::operator::exchange;
 use crate::wire::{Reply, Request};
 use crate::{ClusterId, StoreOpener, WitnessAddress};
 
@@ -63,14 +63,11 @@ pub async fn revoked_at_witness(
     witness: &WitnessAddress,
 ) -> Result<BTreeSet<String>> {
     let ask = async {
-        let (reader, mut answer) = (witness.dial(identity, from, cluster).await?, None);
-        reader.channel.ask(&Messages::of(&Request::Revoke(BTreeSet::new())));
-        let take = |reply| {
-            answer = Some(reply);
-            Err(io::ErrorKind::InvalidData.into())
-        };
-        let ending = reader.run(READ_WITHIN, take).await;
-        if let Some(Reply::Revoked(names)) = answer { Ok(names) } else { Err(ending) }
+        let reader = witness.dial(identity, from, cluster).await?;
+        match exchange(reader, Request::Revoke(BTreeSet::new()), READ_WITHIN).await? {
+            Reply::Revoked(names) => Ok(names),
+            _ => Err(io::Error::from(io::ErrorKind::InvalidData)),
+        }
     };
     Ok(timeout(READ_WITHIN, ask).await??)
 }

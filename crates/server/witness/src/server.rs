@@ -14,6 +14,7 @@ use tollgate_witness_rules::{Witness, WitnessId, WitnessStart};
 
 use crate::copies::{self, CopyFigures, StoreOpener};
 use crate::desk::{Desk, DeskQueue};
+use crate::lookout::Lookout;
 use crate::wire::{ClusterId, Request};
 use crate::{disk::Disk, hearing::Hearing, probes::Probes, revoked::await_archive, uncopied::Uncopied};
 
@@ -72,7 +73,8 @@ impl WitnessServer {
                 queue.clone(),
             )));
         }
-        let serving = serve(desk, queue.clone(), cluster, identity, listener.into_std()?);
+        let lookout = Lookout::new(cluster, &stores);
+        let serving = serve(desk, queue.clone(), lookout, cluster, identity, listener.into_std()?);
         let serving = stop.clone().run_until_cancelled_owned(serving);
         let run = || Builder::new_current_thread().enable_all().build()?.block_on(serving).unwrap_or(Ok(()));
         std::thread::Builder::new().name("marks".into()).spawn(|| end.send(run()))?;
@@ -116,6 +118,7 @@ async fn hear_archive(stores: Vec<StoreOpener>, cluster: ClusterId, queue: DeskQ
 async fn serve(
     desk: Desk,
     queue: DeskQueue,
+    lookout: Arc<Lookout>,
     cluster: ClusterId,
     identity: Identity,
     listener: std::net::TcpListener,
@@ -124,13 +127,18 @@ async fn serve(
         (theirs != cluster).then(|| format!("this is a witness of {cluster}, not of {theirs}"))
     };
     let _port = Channel::listen(identity.clone(), TcpListener::from_std(listener)?, object, move |it| {
-        read(it, identity.clone(), queue.clone())
+        read(it, identity.clone(), queue.clone(), lookout.clone())
     })?;
     // As a task, it waits its turn behind the readers.
     tokio::spawn(desk.serve()).await?
 }
 
-async fn read(reader: ChannelReader, identity: Identity, queue: DeskQueue) -> io::Error {
+async fn read(
+    reader: ChannelReader,
+    identity: Identity,
+    queue: DeskQueue,
+    lookout: Arc<Lookout>,
+) -> io::Error {
     let channel = reader.channel.clone();
     let take = |request| {
         identity.check_revoked(&channel.peer).map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))?;
@@ -140,7 +148,10 @@ async fn read(reader: ChannelReader, identity: Identity, queue: DeskQueue) -> io
                 .check_role(Role::Operator)
                 .map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))?;
         }
-        queue.push(channel.clone(), request);
+        match request {
+            Request::SeekProbe(search) => lookout.answer(channel.clone(), search),
+            request => queue.push(channel.clone(), request),
+        }
         Ok(())
     };
     reader.run(Duration::ZERO, take).await

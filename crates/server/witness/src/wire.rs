@@ -8,6 +8,11 @@ use tollgate_payment::LedgerId;
 use tollgate_topology::{Formats, GroupId, Incarnation};
 use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Receipt, Standing};
 
+use crate::ProbeSearch;
+
+/// The first format in which witnesses know of the issuer's rotations.
+pub const ROTATIONS_FORMAT: u16 = 26;
+
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +38,10 @@ pub(crate) enum Request {
     Revoke(BTreeSet<String>),
     /// The last reply that the caller has had on an earlier channel. Since format 26.
     Remind(Receipt),
+    /// Every store has had the issuer's rotation of this number. Since format 26.
+    NoteRotation(u32),
+    /// Since format 26.
+    SeekProbe(ProbeSearch),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -44,6 +53,8 @@ pub(crate) enum Reply {
     /// Every name that the witness refuses.
     Revoked(BTreeSet<String>),
     Reminded,
+    LastRotation(u32),
+    SeesProbe(Option<bool>),
 }
 
 /// What a witness says of itself. Counts run from the start of its process.

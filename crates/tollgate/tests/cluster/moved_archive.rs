@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -266,6 +266,22 @@ async fn a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_m
 }
 
 #[tokio::test]
+async fn a_move_is_refused_while_only_the_old_stores_have_a_file_sound() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    cluster.coins(1).await;
+    cluster.wait_until_archived().await;
+    cluster.local.cut_power();
+    let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    let sound = tables(&stores[0].join(names::streams(0))).remove(0);
+    let (name, zeros) = (sound.strip_prefix(&stores[0]).unwrap(), vec![0; fs::read(&sound).unwrap().len()]);
+    copies.iter().for_each(|store| fs::write(store.join(name), &zeros).unwrap());
+    assert!(refusal_of(tollgate(&cluster, MOVE)).contains(name.to_str().unwrap()));
+
+    stores.iter().for_each(|store| fs::write(store.join(name), &zeros).unwrap());
+    assert!(tollgate(&cluster, MOVE).output().unwrap().status.success(), "the move loses nothing");
+}
+
+#[tokio::test]
 async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_with_an_empty_disk() {
     let mut cluster = cluster_that_knows_its_stores().await;
     cluster.coins(6).await;
@@ -291,20 +307,40 @@ async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_wi
 }
 
 /// Hard links keep inodes and times, as a clone of a file server does.
+fn cut_the_power_and_clone_the_stores(cluster: &mut TestCluster) -> [PathBuf; 2] {
+    cluster.local.cut_power();
+    cluster.local.archive_dirs().map(|store| {
+        let clone = store.with_extension("clone");
+        assert!(Command::new("cp").arg("-al").args([&store, &clone]).status().unwrap().success());
+        clone
+    })
+}
+
 #[tokio::test]
 async fn nothing_is_dropped_into_clones_of_both_stores() {
     let mut cluster = cluster_that_knows_its_stores().await;
-    let stores = cluster.local.archive_dirs();
-    let clones = stores.each_ref().map(|it| it.with_extension("clone"));
-    cluster.local.cut_power();
-    for (store, clone) in stores.iter().zip(&clones) {
-        assert!(Command::new("cp").arg("-al").args([store, clone]).status().unwrap().success());
-    }
+    let (stores, clones) = (cluster.local.archive_dirs(), cut_the_power_and_clone_the_stores(&mut cluster));
     cluster.mount(&[0, 1, 2], &clones).await;
+    cluster.coins(1).await;
+    for node in 0..3 {
+        cluster.own_alarm(node, "does not share its archive with the witnesses").await;
+    }
+
+    cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    assert_eq!(cluster.payments_in(&stores[0]).await, Some(1), "only the clones have it");
+}
+
+#[tokio::test]
+async fn nothing_is_dropped_into_clones_that_the_witnesses_use_too() {
+    // Either twin may be called the clone, so all stay where they are.
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let set_aside = cut_the_power_and_clone_the_stores(&mut cluster);
+    cluster.local.start().await.unwrap();
     cluster.coins(1).await;
     cluster.wait_until_archived().await;
     tollgate_known_bug::known_bug_async("clones-of-every-store", "only the clones have it", async {
-        assert_eq!(cluster.payments_in(&stores[0]).await, Some(1), "only the clones have it");
+        assert_eq!(cluster.payments_in(&set_aside[0]).await, Some(1), "only the clones have it");
     })
     .await;
 }

@@ -190,8 +190,11 @@ impl<'a> Founding<'a> {
                     .await?
                     .write(&Notebook::list_of(&books).await?)
                     .await?;
+                left.declare_left_behind().await?;
             }
         }
+        // One of them may be an old store under another name.
+        try_join_all(new.iter().map(|(_, store)| Archive::declare_original(store))).await?;
         Ok(())
     }
 

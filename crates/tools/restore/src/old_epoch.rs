@@ -6,12 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tollgate_archive::{
-    Accepted, Archive, ArchiveLimits, Error, Finding, Segment, Store, StreamCursor, Tail, Tails,
+    Accepted, Archive, ArchiveLimits, Error, Finding, Segment, Store, StreamCursor, Tail, Tails, WitnessCopy,
 };
 use tollgate_export::{Limits, Source, StreamEnd, Unspent};
 use tollgate_multiraft::LastMarks;
 use tollgate_payment::{LedgerId, Payment, SignedPayment};
 use tollgate_topology::Timestamp;
+use tollgate_witness_rules::Record;
 
 use crate::progress::step;
 use crate::ranges::cover_all;
@@ -82,6 +83,13 @@ impl OldEpoch {
         }
         let marks = try_join_all(self.tails().map(async |it| it.read_marks().await)).await?;
         Ok(marks.into_iter().flatten().next())
+    }
+
+    /// The number of the last rotation in the witnesses' copies of their marks.
+    pub(crate) async fn last_witnessed_rotation(&self) -> Result<u32> {
+        let copies = self.stores.iter().map(|it| WitnessCopy::read_all(it, self.ledger(), self.number()));
+        let number = |record| if let Record::Rotation(number) = record { number } else { 0 };
+        Ok(try_join_all(copies).await?.into_iter().flatten().map(number).max().unwrap_or(0))
     }
 
     /// See [`Archive::last_probe`].

@@ -29,7 +29,7 @@ pub struct Choice {
     /// Keep no payment with a later timestamp.
     pub until: Option<u64>,
     pub covers: bool,
-    /// Go on although a payment shows that a rotation is lost.
+    /// Go on although a payment or a witness shows that a rotation is lost.
     pub does_without_rotation: bool,
     /// The old cluster's setting, and this machine's clock. They stand in for the marks, unless it is retired.
     pub max_lifetime: Duration,
@@ -135,6 +135,7 @@ impl Plan {
         let times =
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
+        let witnessed = testimony.last_rotation().max(old.last_witnessed_rotation().await?);
         let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
         let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
@@ -165,7 +166,7 @@ impl Plan {
             went_back: old.went_back,
         };
         if !choice.does_without_rotation {
-            plan.check_rotations(totals.last_issuer, &survivors)?;
+            plan.check_rotations(witnessed, totals.last_issuer, &survivors)?;
         }
         let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
             Stream { missing: Some(0), .. } => u64::MAX,
@@ -193,11 +194,17 @@ impl Plan {
         Ok(plan)
     }
 
-    fn check_rotations(&self, mut last: LastIssuer, survivors: &[Survivor]) -> Result<()> {
+    fn check_rotations(&self, witnessed: u32, mut last: LastIssuer, survivors: &[Survivor]) -> Result<()> {
         survivors.iter().for_each(|it| last += LastIssuer::of(&it.payment, it.timestamp));
-        let Some(issuer) = last.unexplained_by(&self.ledger, &self.rotations) else { return Ok(()) };
+        let trace = match last.unexplained_by(&self.ledger, &self.rotations) {
+            Some(issuer) => format!("{issuer} has acted as the issuer"),
+            None if witnessed as usize > self.rotations.len() => {
+                format!("the witnesses know of number {witnessed}")
+            }
+            None => return Ok(()),
+        };
         bail!(
-            "a rotation is lost: {issuer} has acted as the issuer, but no store has {}. Put that file back from a copy of \
+            "a rotation is lost: {trace}, but no store has {}. Put that file back from a copy of \
              the archive. Otherwise give --without-lost-rotation, after which {} can mint again",
             names::rotation(self.epoch, self.rotations.len() as u32 + 1),
             self.issuer()

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tollgate_multiraft::LastMarks;
 use tollgate_pki::Authority;
 use tollgate_topology::{GroupId, IdRange, Incarnation};
-use tollgate_witness::{ClusterId, read_marks, retire};
+use tollgate_witness::{ClusterId, ROTATIONS_FORMAT, last_rotation, read_marks, retire};
 use tollgate_witness_rules::{
     Abandonment, Bounds, DiskId, Mark, Quorum, Roster, Standing, WitnessId, WitnessStart,
 };
@@ -33,6 +33,7 @@ struct Reply {
     incarnation: Incarnation,
     is_retired: bool,
     marks: Vec<(GroupId, Mark)>,
+    rotation: u32,
 }
 
 /// How far one shard may have got.
@@ -50,24 +51,37 @@ impl Testimony {
         addresses: &[String],
         retires: bool,
     ) -> Self {
-        let ask = async |address: &String| match retires {
-            true => retire(authority, cluster, address).await,
-            false => read_marks(authority, cluster, address).await,
+        let ask = async |address: &String| {
+            let (status, marks) = match retires {
+                true => retire(authority, cluster, address).await?,
+                false => read_marks(authority, cluster, address).await?,
+            };
+            let rotation = match status.formats.newest >= ROTATIONS_FORMAT {
+                true => last_rotation(authority, cluster, address).await?,
+                false => 0,
+            };
+            std::io::Result::Ok((status, marks, rotation))
         };
         let mut testimony = Self::default();
         for (address, answer) in addresses.iter().zip(join_all(addresses.iter().map(ask)).await) {
             match answer {
-                Ok((status, marks)) => testimony.replies.push(Reply {
+                Ok((status, marks, rotation)) => testimony.replies.push(Reply {
                     address: address.clone(),
                     disk: status.disk,
                     incarnation: status.incarnation,
                     is_retired: status.standing == Standing::Retired,
                     marks,
+                    rotation,
                 }),
                 Err(error) => testimony.silent.push(format!("{address} ({error})")),
             }
         }
         testimony
+    }
+
+    /// The number of the issuer's last rotation that any has heard of.
+    pub(crate) fn last_rotation(&self) -> u32 {
+        self.replies.iter().map(|it| it.rotation).max().unwrap_or(0)
     }
 
     /// Of those that have answered.
@@ -208,6 +222,7 @@ mod tests {
             incarnation: Incarnation(n),
             is_retired: true,
             marks: vec![(GroupId::shard(0, 0), mark.clone())],
+            rotation: 0,
         };
         Testimony { replies: replies.iter().map(reply).collect(), ..Testimony::default() }
     }

@@ -8,7 +8,7 @@ async fn archived_count(site: &Site, store: usize) -> Option<u64> {
     let copy = WitnessCopy::new(Store::directory(&site.stores[store]).unwrap(), CLUSTER.ledger, 0, "w");
     match copy.read::<Vec<Record>>().await.unwrap()?.first()? {
         Record::Mark(_, mark) => Some(mark.count),
-        Record::Retired | Record::Restore(_) | Record::Revoked(_) => None,
+        Record::Retired | Record::Restore(_) | Record::Revoked(_) | Record::Rotation(_) => None,
     }
 }
 

@@ -163,15 +163,17 @@ async fn a_restore_notices_a_rotation_that_has_left_no_trace() {
     let store = old.local.archive_dir();
     old.admin(0).rotate(&rotation(old.ledger, 1, &(&old.issuer).into(), &(&key(1)).into())).await.unwrap();
     wait_until_archived(std::slice::from_ref(&store)).await;
+    old.wait_until_marks_are_copied().await;
     old.local.kill_all();
     fs::remove_file(store.join(tollgate_archive::names::rotation(0, 1))).unwrap();
     fs::remove_file(store.join(tollgate_archive::names::rotation_copy(0, 1))).unwrap();
-    tollgate_known_bug::known_bug("rotation-without-a-trace", "the plan has the replaced issuer", || {
-        assert!(
-            try_plan(old.local.dir(), "--retire --archive archive").is_err(),
-            "the plan has the replaced issuer"
-        );
-    });
+    let refusal = |flags| try_plan(old.local.dir(), &format!("{flags} --archive archive")).unwrap_err();
+    // A drill asks no witness, and so has only their copies.
+    assert_says(refusal("--drill"), "the witnesses know of number 1");
+    let copies = store.join(crate::backups::COPIES_OF_MARKS);
+    fs::rename(&copies, old.local.dir().join("lost-copies")).unwrap();
+    assert_says(refusal("--retire"), "the witnesses know of number 1");
+    try_plan(old.local.dir(), "--retire --archive archive --without-lost-rotation").unwrap();
 }
 
 #[tokio::test]

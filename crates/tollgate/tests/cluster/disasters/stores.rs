@@ -173,3 +173,33 @@ async fn restore_after(spoil: fn(&Path, bool)) -> Plan {
     assert_eq!(new.via(0).status(mint.id()).await.unwrap(), tollgate_client::PaymentState::Accepted);
     plan
 }
+
+#[tokio::test]
+async fn nothing_is_dropped_into_the_stores_that_a_restore_has_left_behind() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let left = old.local.archive_dirs();
+    wait_until_archived(&left).await;
+    old.local.kill_all();
+    let stores = left.each_ref().map(|it| it.with_extension("new"));
+    let flags = ["--archive", stores[0].to_str().unwrap(), "--archive-mirror", stores[1].to_str().unwrap()];
+    let local = Plan::make(old.local.dir(), "--retire").found(spec(1), &flags).unwrap();
+    let mut new = start(local, &old.issuer, &old.alice).await;
+    new.wait_until_stores_are_known().await;
+    new.mount(&[0], &left).await;
+    new.own_alarm(0, "no store is an original").await;
+
+    new.local.kill_all();
+    fs::remove_file(new.local.node(0).data_dir().join("archive-checked")).unwrap();
+    new.local.start().await.unwrap();
+    new.own_alarm(0, "no store is an original").await;
+
+    let words = format!(
+        "move-archive --give-up-old-stores --archive {} --archive {}",
+        left[0].display(),
+        left[1].display()
+    );
+    crate::programs::run(&mut crate::commands::tollgate(&new, &words));
+    let store = Store::directory(&left[0]).unwrap();
+    let archive = Archive::open(store, new.ledger.id, 1, ArchiveLimits::default()).await.unwrap();
+    assert!(archive.is_original().await.unwrap());
+}
