@@ -93,3 +93,8 @@ In the last run, those refusals began as one survivor handed its shards over to 
 The dead node needed 45 s to catch up after its return. Look-ups never go stale, and in another run waited for up to 7 s.
 
 The failing test shows 3 to 42 such refusals in each of six seeds. Without its handover, four seeds of nine still have 2 to 21, so that is not the only cause. We have not traced the other.
+
+## One narrow node
+
+A node with a narrow link [gives up its leaderships](../fixed-bugs/node-with-a-bad-link-keeps-leading.md). But it needs seconds to be sure, and its followers then wait for the entries that it had queued.
+In the scene `narrow_node_keeps_leading` with `KBIT=3000`, 75 of 15,000 payments waited for up to 10.5 s. With 2200, 278 waited for up to 11.9 s. That is too close to the limit for a test that must fail.

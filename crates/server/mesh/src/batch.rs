@@ -93,6 +93,13 @@ impl<'a> SendBatch<'a> {
         self.push(relay, header, (Class::Request, LinkTraffic::Probes), |_| {});
     }
 
+    pub(crate) fn probe_directly(&mut self, to: NodeId, complains: bool) {
+        let header = FrameHeader::signal(FrameKind::Probe, self.hub.config.node, to);
+        self.push(to, header, (Class::Request, LinkTraffic::Probes), |bytes| {
+            bytes.extend(complains.then_some(1))
+        });
+    }
+
     pub(crate) fn peer(&self, node: NodeId) -> Option<&Peer> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
     }

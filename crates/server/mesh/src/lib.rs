@@ -55,6 +55,7 @@ pub use handshake::{CallSession, call};
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use round::{FinishedTurn, Round};
+pub use round_trips::LinkFault;
 pub use stats::MeshStats;
 pub use timetable::{BEAT, Stop};
 use tokio::{net::TcpListener, runtime::Handle};
@@ -183,17 +184,22 @@ impl Mesh {
         is_starved
     }
 
-    /// Probes the direct links to these nodes, and returns whether this node's own link is lossy or full. Call it a few times a second.
-    pub fn probe_links(&self, partners: impl IntoIterator<Item = NodeId>) -> bool {
+    /// Probes the direct links to these nodes, and returns whose fault it is if they are lossy or full. Call it a few times a second.
+    pub fn probe_links(&self, partners: impl IntoIterator<Item = NodeId>) -> LinkFault {
         let (table, mut batch, now) = (self.hub.peer_table(), self.batch(), self.hub.now());
-        let mut qualities = Vec::new();
-        for peer in partners.into_iter().filter_map(|node| table.peers.get(&node)) {
+        let peers = Vec::from_iter(partners.into_iter().filter_map(|node| table.peers.get(&node)));
+        let qualities = Vec::from_iter(peers.iter().map(|it| it.round_trips.lock().quality(now)));
+        let has_only_bad_links = round_trips::are_all_bad(&qualities);
+        for peer in &peers {
             if peer.round_trips.lock().begin_probe(now, peer.last_heard().1) {
-                batch.signal(frame::FrameKind::Probe, peer.node, peer.node);
+                batch.probe_directly(peer.node, has_only_bad_links);
             }
-            qualities.push(peer.round_trips.lock().quality(now));
         }
-        round_trips::is_own_link_bad(&qualities)
+        match peers.iter().any(|it| it.round_trips.lock().has_peer_complained(now)) {
+            true => LinkFault::Shared,
+            false if has_only_bad_links => LinkFault::Own,
+            false => LinkFault::None,
+        }
     }
 
     /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.

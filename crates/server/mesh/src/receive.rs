@@ -115,7 +115,12 @@ fn sort(
                     payload: burst.slice(payload),
                 });
             }
-            (FrameKind::Probe, Some(_)) => batch.signal(FrameKind::Echo, peer, from),
+            (FrameKind::Probe, Some(writer)) => {
+                if !payload.is_empty() {
+                    writer.round_trips.lock().hear_complaint(hub.now());
+                }
+                batch.signal(FrameKind::Echo, peer, from)
+            }
             (FrameKind::Echo, Some(writer)) if from == peer => {
                 let own = Duration::from(hub.condition.lock().lateness);
                 let lateness = own + Duration::from(writer.condition().lateness);

@@ -1,7 +1,8 @@
 //! Times round trips to a node's partners, and tells whether its own link to the network is bad.
 //!
 //! Loss and a lack of bandwidth both show as late echoes. One slow link could be the fault of either end, so a node blames itself
-//! only if it has no good one. An outage makes one echo late, however long it lasts, and so does not count.
+//! only if it has no good one, and no partner complains of the same. Where all links are full, moving leaders only adds to the load.
+//! An outage makes one echo late, however long it lasts, and so does not count.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +18,17 @@ const LATE_ECHOES: usize = 3;
 const ECHOES: usize = 16;
 /// A probe has no number, so the next is sent only when it has been answered, or after this long.
 const PROBE_LOST_AFTER: Duration = Duration::from_secs(1);
+
+/// A partner's complaint counts for this long, since a full link drops many of its probes.
+const COMPLAINT_LASTS: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkFault {
+    None,
+    Own,
+    /// A partner has only bad links, so this node is no worse off than that one.
+    Shared,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkQuality {
@@ -34,6 +46,8 @@ pub struct RoundTrips {
     quickest: Option<Duration>,
     /// Whether each of the last echoes was late, newest first.
     were_late: VecDeque<bool>,
+    /// When the peer last said that it has only bad links.
+    complained_at: Option<Now>,
 }
 
 impl RoundTrips {
@@ -63,6 +77,14 @@ impl RoundTrips {
         self.were_late.truncate(ECHOES);
     }
 
+    pub fn hear_complaint(&mut self, now: Now) {
+        self.complained_at = Some(now);
+    }
+
+    pub fn has_peer_complained(&self, now: Now) -> bool {
+        self.complained_at.is_some_and(|then| now < then + COMPLAINT_LASTS)
+    }
+
     pub fn quality(&self, now: Now) -> LinkQuality {
         if self.were_late.iter().filter(|&&was_late| was_late).count() >= LATE_ECHOES {
             LinkQuality::Bad
@@ -74,7 +96,7 @@ impl RoundTrips {
     }
 }
 
-pub fn is_own_link_bad(to_partners: &[LinkQuality]) -> bool {
+pub fn are_all_bad(to_partners: &[LinkQuality]) -> bool {
     to_partners.contains(&LinkQuality::Bad) && !to_partners.contains(&LinkQuality::Good)
 }
 
@@ -129,6 +151,6 @@ mod tests {
     #[test]
     fn a_node_blames_itself_only_if_it_has_no_good_link() {
         let cases = [[Bad, Bad], [Bad, Silent], [Bad, Good], [Silent, Silent]];
-        assert_eq!(cases.map(|it| is_own_link_bad(&it)), [true, true, false, false]);
+        assert_eq!(cases.map(|it| are_all_bad(&it)), [true, true, false, false]);
     }
 }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
 use tollgate_admission::Meters;
-use tollgate_mesh::Mesh;
+use tollgate_mesh::{LinkFault, Mesh};
 use tollgate_process::die;
 use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
@@ -84,8 +84,9 @@ pub fn measure(
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
-        let has_bad_link = mesh.probe_links(partners(&view.current(), id).iter().map(|it| it.id));
-        let of_link = bad_link.added_slowness(started.elapsed(), has_bad_link);
+        let fault = mesh.probe_links(partners(&view.current(), id).iter().map(|it| it.id));
+        let of_link = bad_link.added_slowness(started.elapsed(), fault);
+        let has_bad_link = fault == LinkFault::Own && !of_link.is_zero();
         let slowness = Slowness::from(stated + of_link);
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         let lane_us = meters.lane_wait_us.load(Relaxed);

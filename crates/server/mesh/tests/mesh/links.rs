@@ -3,7 +3,7 @@
 use std::{thread, time::Duration};
 
 use tokio::time::sleep;
-use tollgate_mesh::{MAX_MESSAGE_BYTES, MeshMessage, MeshRouting, call};
+use tollgate_mesh::{LinkFault, MAX_MESSAGE_BYTES, MeshMessage, MeshRouting, call};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
@@ -156,16 +156,25 @@ async fn a_node_finds_its_link_bad_while_that_is_full() {
     let (_, [a, b, c]) = cluster(MeshRouting::Direct).await;
     b.proxy.narrow();
     a.reach(&b, REPLICATION).await;
-    assert!(!a.mesh.probe_links([b.id]));
+    assert_eq!(a.mesh.probe_links([b.id]), LinkFault::None);
     until("the link counts as bad", || {
-        let is_bad = a.mesh.probe_links([b.id]);
+        let is_bad = a.mesh.probe_links([b.id]) == LinkFault::Own;
         a.send(&b, REPLICATION, &vec![0; 1 << 20]);
         b.take_messages();
         is_bad
     })
     .await;
-    assert!(!a.mesh.probe_links([b.id, c.id]), "one bad link may be the fault of its other end");
-    until("the link counts as good", || !a.mesh.probe_links([b.id])).await;
+    assert_eq!(
+        a.mesh.probe_links([b.id, c.id]),
+        LinkFault::None,
+        "one bad link may be the fault of its other end"
+    );
+    until("the partner hears of it", || {
+        a.mesh.probe_links([b.id]);
+        b.mesh.probe_links([a.id]) == LinkFault::Shared
+    })
+    .await;
+    until("the link counts as good", || a.mesh.probe_links([b.id]) == LinkFault::None).await;
 }
 
 #[tokio::test]
