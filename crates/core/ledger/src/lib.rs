@@ -23,7 +23,7 @@ mod trace;
 mod tuning;
 
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
-pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks};
+pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, write_time};
 pub use protocol::{
     Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting, Write,
 };

@@ -46,6 +46,8 @@ pub struct Shard<H> {
     ceiling: Ceiling,
     /// Followers keep it too, or each new leader would admit payments until its first tick.
     is_disk_full: bool,
+    /// Likewise, or a new leader would take its log for a quick one just when all that has waited arrives.
+    write_time: Duration,
     stats: ShardStats,
     tracer: SyncTracer,
     uploader: Uploader,
@@ -77,6 +79,7 @@ impl<H: History> Shard<H> {
             is_stalled: false,
             ceiling: Ceiling::default(),
             is_disk_full: false,
+            write_time: Duration::ZERO,
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
             uploader: Uploader::default(),
@@ -233,9 +236,10 @@ impl<H: History> Shard<H> {
         proposer.growth.tick(self.state.coin_count(), &self.state.makers, quota);
     }
 
-    /// Tells a leader how slow its node and its witnesses are, so that it does not take that for a queue.
-    pub fn set_slowness(&mut self, own: Duration, witness_delay: Duration) {
-        self.proposer.iter_mut().for_each(|proposer| proposer.drain.set_slowness(own, witness_delay));
+    /// Tells it [how long a write takes](crate::write_time) with no queue.
+    pub fn set_write_time(&mut self, write_time: Duration) {
+        self.write_time = write_time;
+        self.proposer.iter_mut().for_each(|proposer| proposer.set_write_time(write_time));
     }
 
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
@@ -424,6 +428,7 @@ impl<H: History> StateMachine for Shard<H> {
                 )
             }),
         );
+        self.set_write_time(self.write_time);
         self.is_stalled = false;
         self.uploader.check(None);
         for (to, replies) in closed.map(Proposer::close).unwrap_or_default() {

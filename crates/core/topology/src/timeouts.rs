@@ -48,6 +48,8 @@ pub const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 pub const LOG_SLOW_AFTER: Duration = Duration::from_millis(100);
 /// It goes on saying so for this long.
 pub const LOG_SLOW_FOR: Duration = Duration::from_secs(5);
+/// Where a write takes longer than this, a log counts as slow from the start, and first attempts begin with a dry run.
+pub const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
 /// A leader whose log has applied nothing for this long refuses dry runs.
 pub const LOG_HUNG_AFTER: Duration = Duration::from_millis(1500);
 /// How often a replica checks the ages of its claims.

@@ -96,6 +96,8 @@ pub struct Attempt {
     /// True if a dry run has reported a slow log.
     is_slowed: bool,
     dry_run: DryRun,
+    /// True if each ticket begins with a dry run even before the payment meets a rival.
+    is_cautious: bool,
 }
 
 /// While one part of a dry run waits, the other coins may change hands. On a slow log a Claim that is made in vain
@@ -156,6 +158,7 @@ impl Attempt {
             met_holder: false,
             is_slowed: false,
             dry_run: DryRun::Prompt,
+            is_cautious: false,
         };
         attempt.take_ticket(None, world);
         attempt
@@ -165,7 +168,8 @@ impl Attempt {
     /// attempt can still go straight to its claims if a parent is missing.
     pub fn begin_cautiously(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let mut attempt = Self::new(payment, world);
-        match attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted) {
+        attempt.is_cautious = attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted);
+        match attempt.is_cautious {
             true => attempt.start_with_dry_run(DryRun::Prompt, world),
             false => attempt.claim_at_once(world),
         }
@@ -344,6 +348,7 @@ impl Attempt {
         }
         if notice == (ShardReply::Parked { for_parent: true }) && self.seniority.is_none() {
             // Mere caution must not slow a chain down.
+            self.is_cautious = false;
             self.let_go(Next::Again(None), world);
         } else if self.dry_run == DryRun::Prompt {
             self.dry_run = DryRun::HasWaited;
@@ -599,7 +604,9 @@ impl Attempt {
         self.inputs.fill(Hold::Wanted);
         (self.after, self.is_offered) = (Timestamp::ZERO, false);
         match next {
-            Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(DryRun::Prompt, world),
+            Next::Again(_) if self.seniority.is_some() || self.is_cautious => {
+                self.start_with_dry_run(DryRun::Prompt, world)
+            }
             Next::Again(stray) => {
                 // Only a dry run that has passed earns more time.
                 self.is_slowed = false;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tollgate_topology::Now;
 use tollgate_topology::timeouts::{LOG_SLOW_FOR, RAFT_TICK};
 
-pub(crate) const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
 /// A validator that starts this many tasks within [`BUSY_WITHIN`] counts as busy for some seconds.
 const MANY_TASKS: u64 = 1024;
 const BUSY_WITHIN: Duration = Duration::from_millis(500);

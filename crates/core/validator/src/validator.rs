@@ -8,7 +8,7 @@ use tollgate_flow::{Cause, Closures, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
+use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE, VERY_SLOW_WRITE};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
@@ -452,6 +452,13 @@ impl Validator {
 
     pub fn refusals(&self) -> Refusals {
         self.refusals
+    }
+
+    /// Tells it how long a write takes on its own node. The writes of cautious attempts say nothing of that, since each is parked.
+    pub fn note_write_time(&mut self, now: Now, write_time: Duration) {
+        if write_time > VERY_SLOW_WRITE {
+            self.shard_client.last_very_slow_write = Some(now);
+        }
     }
 
     /// Call it every few tens of milliseconds.

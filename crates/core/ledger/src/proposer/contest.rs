@@ -222,9 +222,6 @@ impl Proposer {
             return refuse(Obstacle::Held { holder });
         }
         if pending.is_dry_run {
-            if self.is_needless(pending, &coin, holder) {
-                return refuse(Obstacle::Held { holder: payment });
-            }
             if !is_cautious(pending) {
                 self.contests.mark(coin);
             }
@@ -232,10 +229,16 @@ impl Proposer {
             // holding no claims. Likewise if a queued Commit is about to spend the coin. On a slow log, also wait for
             // a copy of this payment, or the two would only displace each other.
             let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
+            let is_own = [holder, self.busy.taker(&coin).copied()].contains(&Some(payment));
             return holder
-                .filter(|&it| is_stale(self) || (it == payment && self.pace.is_slow(pending.arrived)))
+                .filter(|_| is_stale(self))
                 .or(spender.copied())
+                .or((is_own && self.pace.is_slow(pending.arrived)).then_some(payment))
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
+        }
+        // A copy of a Claim that came behind its own Release would take the coin again, for a ticket that is dead.
+        if self.releasing.contains(&(tags[0], ticket)) {
+            return refuse(Obstacle::Held { holder: payment });
         }
         self.favour(pending, holder);
         // A ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
@@ -267,14 +270,6 @@ impl Proposer {
         } else {
             judged
         }
-    }
-
-    /// Whether this is a cautious dry run of a payment whose first attempt has the coin with no contest. The copy then goes on as a
-    /// first attempt too, since as a favourite it would get that claim aborted.
-    fn is_needless(&self, pending: &PendingWrite, coin: &CoinId, holder: Option<PaymentId>) -> bool {
-        is_cautious(pending)
-            && !self.contests.has(coin)
-            && holder.or(self.busy.taker(coin).copied()) == payment_of(&pending.write)
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.
@@ -314,7 +309,7 @@ impl Proposer {
     ) -> Option<Duration> {
         let is_outdone = claimant(pending).is_some()
             && self.contests.favoured_over(&coin, pending.waiting.seniority).is_some();
-        if (is_outdone && !pending.waiting.empty_handed) || self.is_needless(pending, &coin, Some(holder)) {
+        if is_outdone && !pending.waiting.empty_handed {
             return None;
         }
         if pending.waiting.empty_handed || self.is_senior(pending, coin) {

@@ -12,11 +12,8 @@ use tollgate_topology::Now;
 const STANDING_AFTER: Duration = Duration::from_millis(500);
 /// It may then hold as much as was applied in this time.
 const WINDOW: Duration = Duration::from_secs(1);
-/// On a slow machine even a short queue is old, and refusing would not make it younger. A write takes about this many of
-/// the node's delays, so the window grows by as much, up to the limit.
-const DELAYS_PER_WRITE: u32 = 3;
-/// It waits for the mark that is under way and then for its own, and each of those for two syncs.
-const WITNESS_DELAYS_PER_WRITE: u32 = 4;
+/// On a slow machine even a short queue is old, and refusing would not make it younger. So the window grows by the time
+/// of a write, up to this limit.
 const LONGEST_WRITE: Duration = Duration::from_secs(3);
 /// It may always hold this much, so that a log which was idle is not taken for a narrow one.
 const LEAST_ROOM_BYTES: u64 = 16 << 10;
@@ -40,9 +37,8 @@ struct Sample {
 }
 
 impl Drain {
-    pub fn set_slowness(&mut self, own: Duration, witness_delay: Duration) {
-        self.write_time =
-            LONGEST_WRITE.min(DELAYS_PER_WRITE * own + WITNESS_DELAYS_PER_WRITE * witness_delay);
+    pub fn set_write_time(&mut self, write_time: Duration) {
+        self.write_time = LONGEST_WRITE.min(write_time);
     }
 
     pub fn note_applied(&mut self, bytes: usize) {

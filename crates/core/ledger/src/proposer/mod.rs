@@ -40,6 +40,7 @@ use self::drain::Drain;
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
 use self::pace::LogPace;
+pub use self::pace::write_time;
 use self::parking::{Awaited, Parked, Parking};
 use self::queue::{Queue, Sender};
 pub use self::quota::CoinQuota;
@@ -146,7 +147,7 @@ pub(crate) struct Proposer {
     pub offer_stats: OfferStats,
     arrivals: Option<Box<Arrivals>>,
     queue: Queue,
-    pub drain: Drain,
+    drain: Drain,
     pace: LogPace,
     last_claim: Option<Ticket>,
     busy: BusyCoins,
@@ -204,6 +205,11 @@ impl Proposer {
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
         }
+    }
+
+    pub fn set_write_time(&mut self, write_time: Duration) {
+        self.drain.set_write_time(write_time);
+        self.pace.set_write_time(write_time);
     }
 
     pub fn take<H: History>(

@@ -1,16 +1,29 @@
 //! How quickly a leader's log is moving, which a dry run reports to its attempt.
 
+use std::time::Duration;
+
 use tollgate_payment::RetryReason;
 use tollgate_topology::Now;
-use tollgate_topology::timeouts::{LOG_HUNG_AFTER, LOG_SLOW_AFTER, LOG_SLOW_FOR};
+use tollgate_topology::timeouts::{LOG_HUNG_AFTER, LOG_SLOW_AFTER, LOG_SLOW_FOR, VERY_SLOW_WRITE};
 
 use crate::ShardReply;
+
+/// A write takes about this many of its node's delays.
+const DELAYS_PER_WRITE: u32 = 3;
+/// It waits for the mark that is under way and then for its own, and each of those for two syncs.
+const WITNESS_DELAYS_PER_WRITE: u32 = 4;
+
+/// About how long a write takes with no queue, on a node and with witnesses that are this slow.
+pub fn write_time(own_delay: Duration, witness_delay: Duration) -> Duration {
+    DELAYS_PER_WRITE * own_delay + WITNESS_DELAYS_PER_WRITE * witness_delay
+}
 
 #[derive(Default)]
 pub(super) struct LogPace {
     /// Since when writes have been queued and no entry has been applied.
     stalled_since: Option<Now>,
     slow_until: Now,
+    is_on_slow_node: bool,
 }
 
 impl LogPace {
@@ -21,8 +34,12 @@ impl LogPace {
         }
     }
 
+    pub fn set_write_time(&mut self, write_time: Duration) {
+        self.is_on_slow_node = write_time > VERY_SLOW_WRITE;
+    }
+
     pub fn is_slow(&self, now: Now) -> bool {
-        now < self.slow_until
+        self.is_on_slow_node || now < self.slow_until
     }
 
     pub fn note_applied(&mut self) {

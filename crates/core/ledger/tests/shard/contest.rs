@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_ledger::{LedgerTuning, Obstacle, Op, ShardReply, StaleTicket, Waiting};
+use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Input, Payment, RetryReason};
 
 use crate::refused;
@@ -400,4 +401,36 @@ fn a_ticket_that_joins_an_overdue_claim_gets_no_more_time() {
     join(&mut leader, 12);
     leader.call(release(coin, 11));
     assert_ne!(wait_and_renew(&mut leader, 200, coin, 12), []);
+}
+
+/// All that has waited for the election arrives before the leader's first tick.
+#[test]
+fn a_new_leader_on_a_slow_node_reports_a_slow_log_at_once() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    leader.shard.lead(Duration::ZERO, false);
+    leader.shard.set_write_time(Duration::from_secs(1));
+    leader.shard.lead(Duration::ZERO, true);
+    assert_eq!(leader.first_reply(dry_run(&payment, 10)), Some(ShardReply::GrantedSlowly));
+}
+
+#[test]
+fn on_a_slow_log_a_dry_run_waits_for_the_queued_claim_of_a_copy() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    leader.shard.set_write_time(Duration::from_secs(1));
+    leader.send(claim(&payment, 10), false);
+    assert_eq!(leader.first_reply(dry_run(&payment, 11)), Some(ShardReply::ParkedBehindCopy));
+}
+
+#[test]
+fn a_resent_claim_does_not_take_the_coin_again_behind_its_own_release() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(0);
+    assert!(is_claimed(leader.call(claim(&pay(coin, 1), 10))));
+    leader.send(release(coin, 10), true);
+    leader.send(claim(&pay(coin, 1), 10), false);
+    leader.round();
+    leader.round();
+    assert_eq!(leader.shard.state().claims().count(), 0);
 }

@@ -16,12 +16,13 @@ use slab::Slab;
 use tollgate_ledger::{Op, Read, Requests, ShardReply, ShardRequest, Ticket, Waiting};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER};
+use tollgate_topology::timeouts::{
+    OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER, VERY_SLOW_WRITE,
+};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use self::batches::{Batches, Spot};
 use self::calls::{BatchedCall, Calls, RequestKind, SingleCall, Standing};
-use crate::caution::VERY_SLOW_WRITE;
 use crate::health::{Limit, PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every

@@ -96,23 +96,38 @@ fn a_chain_beside_slow_witnesses_advances_by_many_links_in_each_write() {
     });
 }
 
+fn expect_decisions_after_a_death(sync_ms: u64, seeds: u64) {
+    (0..seeds).into_par_iter().panic_fuse().for_each(|seed| {
+        let longest =
+            run(seed, |script| play(script, sync_ms, Some(LOAD_FOR / 2))).into_iter().flatten().max();
+        assert!(
+            longest <= Some(CLAIM_LIMIT),
+            "a valid spend was undecided for {longest:?}, with seed {seed}"
+        );
+    });
+}
+
+#[test]
+fn copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks() {
+    expect_decisions_after_a_death(300, 16);
+}
+
+/// Few seeds show the bug, and it stops at the first.
 #[test]
 fn rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses() {
     known_bug("rivals-on-slow-disks", "a valid spend was undecided", || {
-        for seed in 0..8 {
-            let longest =
-                run(seed, |script| play(script, 400, Some(LOAD_FOR / 2))).into_iter().flatten().max();
-            assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
-        }
+        expect_decisions_after_a_death(400, 200)
     });
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn margins() {
-    for (sync_ms, death) in [250, 400].into_iter().flat_map(|ms| [(ms, None), (ms, Some(LOAD_FOR / 2))]) {
+    let seeds = std::env::var("SEEDS").map_or(3, |it| it.parse().expect("SEEDS is a number"));
+    for (sync_ms, death) in [250, 300, 400].into_iter().flat_map(|ms| [(ms, None), (ms, Some(LOAD_FOR / 2))])
+    {
         let runs: Vec<_> =
-            (0..3).into_par_iter().map(|seed| run(seed, |it| play(it, sync_ms, death))).collect();
+            (0..seeds).into_par_iter().map(|seed| run(seed, |it| play(it, sync_ms, death))).collect();
         let [lone, rings] = [0, 1].map(|kind| {
             let mut times = Vec::from_iter(runs.iter().flat_map(|it| it[kind].clone()));
             times.sort_unstable();

@@ -172,12 +172,10 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
 const MANY: u64 = 200;
 
 fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -> Duration) {
-    (0..seeds).into_par_iter().panic_fuse().for_each(|seed| check_limit(case, seed, what, figure));
-}
-
-fn check_limit(case: Case, seed: u64, what: &str, figure: fn(Outcome) -> Duration) {
-    let took = figure(run(seed, |script| slow_failover(script, case)));
-    assert!(took <= CLAIM_LIMIT, "{what} outlasted its limit: {took:?}, with {case:?} and seed {seed}");
+    (0..seeds).into_par_iter().panic_fuse().for_each(|seed| {
+        let took = figure(run(seed, |script| slow_failover(script, case)));
+        assert!(took <= CLAIM_LIMIT, "{what} outlasted its limit: {took:?}, with {case:?} and seed {seed}");
+    });
 }
 
 #[test]
@@ -226,14 +224,7 @@ fn claims_end_when_a_node_dies_among_very_starved_ones() {
 
 #[test]
 fn rivals_find_a_winner_when_a_node_dies_among_slow_disks() {
-    (0..MANY).into_par_iter().panic_fuse().for_each(|seed| {
-        let check = || check_limit(Case::SlowDisks(400), seed, "a contest", |it| it.longest_contest);
-        match seed {
-            // Few seeds show the bug, and a change to the core gives each another course.
-            79 => known_bug("rivals-on-slow-disks", "a contest outlasted its limit: 10.", check),
-            _ => check(),
-        }
-    });
+    expect_within_limit(Case::SlowDisks(400), MANY, "a contest", |it| it.longest_contest);
 }
 
 #[test]
