@@ -9,6 +9,7 @@
 //! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
 //! [`backpressure`](crate::backpressure).
 
+mod overdraft;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ pub use tollgate_flow::{TaggedRequest, cost};
 use tollgate_payment::{ClientResponse, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
+use self::overdraft::Overdraft;
 use crate::access::ANYONE;
 use crate::meters::Meters;
 use crate::stream::{AdmittedStream, MemoryAccount};
@@ -76,6 +78,7 @@ struct AdmissionState {
     /// Whether a thread will wake by itself when the gap ends.
     is_gap_timed: bool,
     demand: Demand,
+    overdraft: Overdraft,
     streams_opened: u64,
 }
 
@@ -120,7 +123,9 @@ impl Admission {
             let stream = Arc::new(self.open(state.streams_opened, client_id, &client.account, replier));
             QueuedStream { stream, queue: StreamQueue::default(), last_arrival: now }
         });
-        let (cost, excess) = self.fit(&queued.stream, &mut requests);
+        let held = self.account.held().saturating_sub(state.overdraft.drawn(now));
+        let overdraw = |cost| state.overdraft.draw(now, client_id, &queued.stream, cost);
+        let (cost, excess) = self.fit(&queued.stream, held, &mut requests, overdraw);
         if !excess.is_empty() {
             self.meters.refusals.lock().count(Cause::Memory, excess.len());
             self.refuse(excess, OVERLOADED_HERE, replier);
@@ -226,8 +231,15 @@ impl Admission {
     }
 
     /// Takes out the requests for which there is no memory. Returns the cost of the others, and those.
-    fn fit(&self, stream: &AdmittedStream, requests: &mut Vec<TaggedRequest>) -> (u64, Vec<TaggedRequest>) {
-        let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
+    /// `all` is how much of the room is taken.
+    fn fit(
+        &self,
+        stream: &AdmittedStream,
+        all: u64,
+        requests: &mut Vec<TaggedRequest>,
+        mut overdraw: impl FnMut(u64) -> bool,
+    ) -> (u64, Vec<TaggedRequest>) {
+        let (own, client) = (stream.own.held(), stream.client.held());
         let (room, mut total, mut excess) = (self.room.load(Relaxed), 0, Vec::new());
         // Look-ups go first, may use a quarter more room, and are bounded only by the client's share. So payments are
         // refused long before they are.
@@ -241,8 +253,10 @@ impl Admission {
                 let has_share = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
                 // A wide payment leaves some room for ordinary ones. Unless it is its client's first, it leaves half,
                 // for the first ones of other clients.
-                let to_leave = if client + total <= BATCH_COST { room / 32 } else { room / 2 };
-                let fits = has_share && (cost <= BATCH_COST || cost + to_leave <= free);
+                let is_first = client + total <= BATCH_COST;
+                let to_leave = if is_first { room / 32 } else { room / 2 };
+                let fits = has_share
+                    && (cost <= BATCH_COST || cost + to_leave <= free || (is_first && overdraw(cost)));
                 total += if fits { cost } else { 0 };
                 !fits
             }));

@@ -379,3 +379,42 @@ fn wide_payments_that_stay_parked_leave_room_for_another_clients_wider_one() {
     newcomer.ask(&admission, now, 1);
     assert_eq!(newcomer.refused(RetryReason::Overloaded), 0);
 }
+
+/// Offers a payment of 2,048 inputs, and returns whether it was admitted.
+fn admits_widest(admission: &Admission, now: Instant, client: u32) -> bool {
+    let mut client = sweeper(client, 2048);
+    client.ask(admission, now, 1);
+    client.refused(RetryReason::Overloaded) == 0
+}
+
+#[test]
+fn parked_payments_of_many_clients_do_not_keep_out_the_widest() {
+    let (admission, now) = (Admission::new(32 << 20, Arc::default()), Instant::now());
+    let mut parked = Vec::new();
+    for client in 1..10 {
+        let client = sweeper(client, 1);
+        for _ in 0..40 {
+            client.ask(&admission, now, 1000);
+            parked.extend(take(&admission, now, 20));
+        }
+    }
+    assert!(admits_widest(&admission, now, 10));
+    assert!(!admits_widest(&admission, now, 12), "two payments overdrew the room");
+    assert!(admission.held() < 37 << 20);
+    let mut shop = TestClient::of(11);
+    shop.ask(&admission, now, 10);
+    assert_eq!(shop.refused(RetryReason::Overloaded), 0);
+}
+
+#[test]
+fn clients_whose_wide_payments_do_not_fit_take_turns() {
+    let (admission, now) = (Admission::new(1 << 20, Arc::default()), Instant::now());
+    for turn in [1, 2, 3, 1] {
+        let admitted = Vec::from_iter((1..4).filter(|&client| admits_widest(&admission, now, client)));
+        assert_eq!(admitted, [turn]);
+        for StreamBatch { stream, requests, .. } in take(&admission, now, 1) {
+            let cost = cost(&requests[0].1);
+            stream.answer(defer(requests, OVERLOADED), cost);
+        }
+    }
+}
