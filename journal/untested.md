@@ -29,7 +29,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
-| On a small node, several tokens' parked payments can leave no room for one of 2,048 inputs. | [entry](fixed-bugs/wide-sweeps-fill-memory.md) |
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |

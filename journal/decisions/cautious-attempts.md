@@ -1,6 +1,6 @@
 # On a very slow log, the dry run comes first
 
-- **Decision:** For 5 s after a write has taken over 400 ms, a validator with time to spare begins each payment of several coins with a dry run.
+- **Decision:** For 5 s after a write has taken over 400 ms, or its own node has been that slow, a validator with time to spare begins each payment of several coins with a dry run.
 - **Status:** In use. [A death among such disks](../open-bugs/rivals-on-slow-disks.md) can still break the limit of 10 s.
 - **Key figure:** With syncs of 250 ms, the outside checker's rings took 2.8 s at the median, where they took 7.4.
 - **What lost:** Letting a dry run outlast its deadline, passing one once the holder's Release is queued, and a longer jump past the floor.
@@ -27,7 +27,7 @@ A traced ring spent 4 of its 6.2 s on those Claims, their Aborts and their Relea
 Our version of passing a dry run behind a queued Release never finished a run, and we did not find out why.
 
 We had not expected a payment's copies to fight each other. A dry run's early parts went stale while one part waited, so a copy claimed some coins and lost them while it waited for the rest.
-A cautious copy also got a plain first attempt aborted, which failed a test with 13.4 s. Such a copy now goes on as a first attempt, and the longest took 4.7 s.
+A cautious copy also got a plain first attempt aborted, which failed a test with 13.4 s. Such a copy then went on as a first attempt, and the longest took 4.7 s. It [now waits](../open-bugs/rivals-on-slow-disks.md#copies-at-a-new-leader).
 
 A dry run waits for every parent, so an attempt drops its caution when a parent is missing. It also adds work, so a validator makes none after it has started 2,000 tasks a second or missed two ticks. We did not measure those two guards.
 No rule of safety changes: the attempt starts in the state that it would reach after meeting a rival.

@@ -233,6 +233,7 @@
 - [The pages of `coins` were about different moments](pages-of-coins.md)
 - [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
+- [Parked payments kept a very wide one out of a small node](parked-payments-keep-out-a-wide-one.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [A wallet took a payment for its own, if the reference was the payer's key](payment-that-looks-like-a-receipt.md)

@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Partly fixed.
-- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. So is seed 79 of `rivals_find_a_winner_when_a_node_dies_among_slow_disks`.
-- **Cost:** None.
-- **Still open:** If a node dies while a write takes about a second, as with syncs of 700 ms, or of 250 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks` show [the latest fix](#copies-at-a-new-leader).
+- **Cost:** While its own node or its witnesses are very slow, a validator begins each payment of several coins with a dry run, which takes two hops.
+- **Still open:** If a node dies while a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, a few valid payments that are contested or resent take over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 
@@ -57,9 +57,40 @@ An independent reviewer ran the test. It fails for the stated reason, with a con
 [Cautious attempts](../decisions/cautious-attempts.md) avoid most collisions, and the test in which a write takes up to 1.8 s passes on all its 200 seeds. First attempts still collide until a validator has seen one slow write.
 With syncs of 400 ms and a death, 9 of 154 rings and 178 of 2,535 resent payments took over 10 s, and the longest 16.9.
 
-After the fixes of format 26, seed 79 with syncs of 400 ms has a contest of 10.4 s. We have neither traced nor fixed it, so that test is weaker than it was. A second reader (a model) found no change that would lengthen a contest.
+After the fixes of format 26, seed 79 with syncs of 400 ms had a contest of 10.4 s, and was for a while marked as expected to fail. A second reader (a model) found no change that would lengthen a contest.
 
 | code | seeds | longest contest: median; p90; most, s | over 10 s |
 | --- | --- | --- | --- |
 | 9b92fcfe | 5,000 | 5.3; 5.9; 9.7 | 0 |
 | 78803504 | 5,000 | 5.3; 5.8; 10.4 | 1 |
+
+## Copies at a new leader
+
+We traced seed 79. One rival had won at once. It then lost 8 s to its own copies, for four reasons.
+
+1. A new leader took its log for a quick one until a write had been slow. But all that has waited for the election arrives before that. Such attempts had no favourite and no extra time, so their Claims were logged and then given up.
+   A replica now knows how slow its node and its witnesses are before it leads.
+2. Caution ended by itself. A validator does not count parked writes as slow, and every cautious Claim is parked for a moment. It now also goes by its node's slowness.
+3. A cautious copy that met its own payment's claim went on as a first attempt, and drew a new ticket every 200 ms. It now waits in its dry run, also for a Claim that is only queued.
+4. A resent Claim was logged behind its own Release, and took the coin again for a dead ticket. It is now refused.
+
+These are `rings.rs` with syncs of 400 ms everywhere and a death, over 8 seeds: about 6,800 lone payments and 430 rings.
+
+| | late lone payments | late rings | longest, s |
+| --- | --- | --- | --- |
+| before | 395 | 20 | 25.5 |
+| **all four** | 0 | 0 | 9.7 |
+| without 1 | 98 | 11 | 15.1 |
+| without 2 | 150 | 10 | 18.3 |
+| without 3 | 11 | 4 | 12.5 |
+| without 4 | 0 | 0 | 9.7 |
+| and seniority goes by the payment's ID, so that it outlasts an attempt | 0 | 0 | 9.7 |
+| and an attempt outlasts an election | 38 | 3 | 13.3 |
+| the same, and a holder has 5 s | 7 | 2 | 12.8 |
+
+The last three were not kept. Seniority by ID raised the rings' 90th percentile from 5.3 to 6.9 s. All rows but the first two also had a dry run refuse a ticket below the next floor, which made no difference and was not kept either.
+
+Over 1,000 seeds of the test that had failed, the longest contest has a median of 5.3 s, a p90 of 5.6 and a most of 8.7.
+
+Over 100 seeds of the rings, 29 of 84,615 lone payments are still late, by up to 0.1 s, and 19 of 5,453 rings, by up to 1.5 s. With syncs of 300 ms, a run of 16 seeds found one of 10.3 s.
+A payment whose validator dies with a leader needs the election and four writes: an Abort, a Release, a Claim and the Commit. At 400 ms those alone are 9.2 s. Only a copy that took over the dead attempt's ticket could need fewer, and that changes the protocol.

@@ -96,27 +96,26 @@ fn a_chain_beside_slow_witnesses_advances_by_many_links_in_each_write() {
     });
 }
 
-fn expect_decisions_after_a_death(sync_ms: u64, seeds: u64) {
-    (0..seeds).into_par_iter().panic_fuse().for_each(|seed| {
-        let longest =
-            run(seed, |script| play(script, sync_ms, Some(LOAD_FOR / 2))).into_iter().flatten().max();
-        assert!(
-            longest <= Some(CLAIM_LIMIT),
-            "a valid spend was undecided for {longest:?}, with seed {seed}"
-        );
-    });
+fn times_around_a_death(seed: u64) -> Vec<Duration> {
+    run(seed, |script| play(script, 400, Some(LOAD_FOR / 2))).concat()
 }
 
+/// If copies collide there, one payment in twenty is late.
 #[test]
 fn copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks() {
-    expect_decisions_after_a_death(300, 16);
+    let times: Vec<_> = (0..16).into_par_iter().flat_map(times_around_a_death).collect();
+    let late = times.iter().filter(|&&it| it > CLAIM_LIMIT).count();
+    assert!(200 * late < times.len(), "{late} of {} were late", times.len());
 }
 
 /// Few seeds show the bug, and it stops at the first.
 #[test]
 fn rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses() {
     known_bug("rivals-on-slow-disks", "a valid spend was undecided", || {
-        expect_decisions_after_a_death(400, 200)
+        (0..200).into_par_iter().panic_fuse().for_each(|seed| {
+            let longest = times_around_a_death(seed).into_iter().max();
+            assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
+        })
     });
 }
 
