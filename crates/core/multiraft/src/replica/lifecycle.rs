@@ -24,7 +24,7 @@ pub(super) enum Lifecycle<M> {
     /// It applies committed entries. This includes candidates, and a leader that is not yet ready to serve.
     Following(AppliedState<M>),
     /// It leads, has applied an entry of its own term, and serves its state machine.
-    Leading(AppliedState<M>, Serving),
+    Leading(AppliedState<M>, Box<Serving>),
     /// The committed membership `by` has removed it. It takes no more part in Raft, and the host will destroy it.
     Removed { by: Membership, state: Option<AppliedState<M>> },
 }
@@ -46,7 +46,7 @@ impl<M: StateMachine> Lifecycle<M> {
     pub fn lead(self, now: Now, serving: Serving) -> Self {
         let Self::Following(mut state) = self else { panic!("only a follower becomes leader") };
         state.machine.lead(now, true);
-        Self::Leading(state, serving)
+        Self::Leading(state, Box::new(serving))
     }
 
     pub fn step_down(self, now: Now) -> Self {

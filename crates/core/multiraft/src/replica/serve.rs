@@ -183,7 +183,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
         self.stop_serving_if_deposed(io);
-        let Lifecycle::Leading(state, Serving { mover, heard, .. }) = &mut self.lifecycle else { return };
+        let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
+        let Serving { mover, heard, .. } = &mut **serving;
         match mover.next_step(io, (&self.raft, state), heard) {
             Some(MoveStep::Propose(change)) => {
                 if matches!(change, GroupEntry::Promote(_)) {
