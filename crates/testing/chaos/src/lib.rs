@@ -8,6 +8,7 @@
 mod aftermath;
 pub mod check;
 mod command;
+mod drill;
 mod faults;
 mod harness;
 mod operator;

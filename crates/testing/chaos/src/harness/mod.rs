@@ -26,8 +26,10 @@ use tollgate_topology::IdRange;
 
 use self::feed::CrashingReader;
 use self::watch::ClaimWatch;
+pub use self::witnesses::check_rosters;
 use crate::Args;
 use crate::check::{self, Promise};
+use crate::drill::drill;
 use crate::faults::network::{Network, Party};
 use crate::operator::Operator;
 use crate::record::{Micros, Outage, RecordEntry};
@@ -179,6 +181,9 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     }
 
     harness.record_disturbance();
+    if scenario.changes_the_cluster {
+        harness.end_with_the_drill().await;
+    }
     let Harness { mut cluster, recording_client, mut report, .. } = harness;
     cluster.cut_power();
     recording_client.record.finish()?;
@@ -264,6 +269,16 @@ impl Harness {
             let what = format!("{failed} payments expired or took longer than {deadline:?}");
             self.fail(Promise::Scenario, format_args!("{what}; {} expired", tally.expired));
         }
+    }
+
+    async fn end_with_the_drill(&mut self) {
+        self.note("a full stop and start, and the loss of each zone");
+        self.claims.stop();
+        let began = self.now();
+        if let Err(error) = drill(&mut self.cluster, &self.recording_client).await {
+            self.fail(Promise::Recovers, format_args!("{error:#}"));
+        }
+        self.report.figure("drill_s", self.seconds_since(began));
     }
 
     async fn close(&mut self) -> Result<()> {

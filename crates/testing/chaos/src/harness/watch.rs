@@ -154,7 +154,7 @@ impl Harness {
 pub struct ClaimWatch {
     /// When each node last began to run.
     awake_since: Vec<Arc<AtomicU64>>,
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
 impl ClaimWatch {
@@ -177,7 +177,11 @@ impl ClaimWatch {
                 }
             }
         };
-        Self { _tasks: awake_since.iter().cloned().enumerate().map(watch).collect(), awake_since }
+        Self { tasks: awake_since.iter().cloned().enumerate().map(watch).collect(), awake_since }
+    }
+
+    pub fn stop(&mut self) {
+        self.tasks.abort_all();
     }
 
     /// A node that wakes from a pause may still show claims that a new leader ended long ago.

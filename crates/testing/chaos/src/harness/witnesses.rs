@@ -1,6 +1,7 @@
 //! Injecting faults into witnesses. They are numbered from zero, apart from the nodes.
 
 use anyhow::Result;
+use tollgate_local::LocalCluster;
 use tollgate_pki::Authority;
 use tollgate_witness::{ClusterId, read_marks};
 
@@ -44,33 +45,8 @@ impl Harness {
         self.check_rosters_of(&self.all_witnesses()).await
     }
 
-    /// Checks that every seat of every group names the present start of one of these witnesses, and that this start has a mark of that
-    /// kind. Until then, the next fault of a witness may stop the group.
     pub async fn check_rosters_of(&self, witnesses: &[usize]) -> Result<()> {
-        let authority = Authority::load(&self.cluster.dir().join("admin"))?;
-        let cluster = ClusterId { ledger: self.cluster.ledger()?.id, epoch: self.epoch };
-        let (mut starts, mut held) = (Vec::new(), Vec::new());
-        for &witness in witnesses {
-            let address = self.cluster.witness(witness).peer_listen.to_string();
-            let (status, marks) = read_marks(&authority, cluster, &address).await?;
-            starts.push(Some(status.incarnation));
-            held.extend(marks.into_iter().map(|(group, mark)| (group, mark, Some(status.incarnation))));
-        }
-        for (group, mark, holder) in &held {
-            let marks = held.iter().filter(|it| it.0 == *group).map(|it| &it.1);
-            let newest = marks.max_by_key(|it| it.number()).unwrap_or(mark);
-            anyhow::ensure!(newest.roster.seats.len() >= 3, "the roster of {group} has too few seats");
-            // A witness that has left the roster keeps its last mark.
-            let matters = mark == newest || newest.roster.seats.iter().any(|it| it.incarnation == *holder);
-            for seat in mark.roster.seats.iter().filter(|_| matters) {
-                anyhow::ensure!(
-                    starts.contains(&seat.incarnation),
-                    "the roster of {group} names no running start of {}",
-                    seat.id
-                );
-            }
-        }
-        Ok(())
+        check_rosters(&self.cluster, self.epoch, witnesses).await
     }
 
     pub(super) fn notice_stopped_witnesses(&mut self) {
@@ -82,4 +58,33 @@ impl Harness {
             self.fail(Promise::Recovers, what);
         }
     }
+}
+
+/// Checks that every seat of every group names the present start of one of these witnesses, and that this start has a mark of that
+/// kind. Until then, the next fault of a witness may stop the group.
+pub async fn check_rosters(local: &LocalCluster, epoch: u32, witnesses: &[usize]) -> Result<()> {
+    let authority = Authority::load(&local.dir().join("admin"))?;
+    let cluster = ClusterId { ledger: local.ledger()?.id, epoch };
+    let (mut starts, mut held) = (Vec::new(), Vec::new());
+    for &witness in witnesses {
+        let address = local.witness(witness).peer_listen.to_string();
+        let (status, marks) = read_marks(&authority, cluster, &address).await?;
+        starts.push(Some(status.incarnation));
+        held.extend(marks.into_iter().map(|(group, mark)| (group, mark, Some(status.incarnation))));
+    }
+    for (group, mark, holder) in &held {
+        let marks = held.iter().filter(|it| it.0 == *group).map(|it| &it.1);
+        let newest = marks.max_by_key(|it| it.number()).unwrap_or(mark);
+        anyhow::ensure!(newest.roster.seats.len() >= 3, "the roster of {group} has too few seats");
+        // A witness that has left the roster keeps its last mark.
+        let matters = mark == newest || newest.roster.seats.iter().any(|it| it.incarnation == *holder);
+        for seat in mark.roster.seats.iter().filter(|_| matters) {
+            anyhow::ensure!(
+                starts.contains(&seat.incarnation),
+                "the roster of {group} names no running start of {}",
+                seat.id
+            );
+        }
+    }
+    Ok(())
 }

@@ -7,15 +7,19 @@ use super::{Scenario, archive_outage::exchange};
 use crate::harness::Harness;
 use crate::operator::{numbers, ranges_on};
 
-pub const ZONE_AND_STORE: Scenario =
-    Scenario::new("zone-and-store", "Kill a zone with its witness, while a store is gone", |it| {
+pub const ZONE_AND_STORE: Scenario = Scenario {
+    changes_the_cluster: true,
+    ..Scenario::new("zone-and-store", "Kill a zone with its witness, while a store is gone", |it| {
         Box::pin(zone_and_store(it))
-    });
+    })
+};
 
-pub const LOSS_AND_RESTART: Scenario =
-    Scenario::new("loss-and-restart", "Destroy a node, and then restart one of its partners", |it| {
+pub const LOSS_AND_RESTART: Scenario = Scenario {
+    changes_the_cluster: true,
+    ..Scenario::new("loss-and-restart", "Destroy a node, and then restart one of its partners", |it| {
         Box::pin(loss_and_restart(it))
-    });
+    })
+};
 
 async fn zone_and_store(harness: &mut Harness) -> Result<()> {
     loop {

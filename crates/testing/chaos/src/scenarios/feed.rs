@@ -9,6 +9,7 @@ use super::{Scenario, mixed::MixedFault};
 use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     spare_nodes: 3,
     ..Scenario::new("feed", "Read the feed, and keep crashing, through faults, splits and moves", |harness| {

@@ -6,10 +6,12 @@ use anyhow::Result;
 use super::Scenario;
 use crate::harness::Harness;
 
-pub const SCENARIO: Scenario =
-    Scenario::new("heal", "Destroy nodes, and let the cluster repair itself", |harness| {
+pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
+    ..Scenario::new("heal", "Destroy nodes, and let the cluster repair itself", |harness| {
         Box::pin(play(harness))
-    });
+    })
+};
 
 /// A short grace period. The default of a minute would only make the run longer.
 const GRACE_S: u32 = 5;

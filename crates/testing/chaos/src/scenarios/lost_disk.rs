@@ -23,6 +23,7 @@ pub const OLD: Scenario = Scenario {
 };
 
 pub const EMPTY: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     ..Scenario::new("empty-disk", "Wipe a disk, also while the only other copy is cut off", |harness| {
         Box::pin(play(harness, DiskLoss::Empty))

@@ -17,6 +17,7 @@ use crate::record::RecordedReply;
 use crate::recording_client::{at_once, submit};
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     ..Scenario::new("lost-majority", "Lose two disks of three, and rebuild from the third", |it| {
         Box::pin(play(it))

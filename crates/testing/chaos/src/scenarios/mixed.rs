@@ -8,10 +8,12 @@ use crate::faults::disk;
 use crate::harness::Harness;
 use crate::operator::ranges_on;
 
-pub const SCENARIO: Scenario =
-    Scenario::new("mixed", "Inject random, overlapping faults of every kind", |harness| {
+pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
+    ..Scenario::new("mixed", "Inject random, overlapping faults of every kind", |harness| {
         Box::pin(play(harness))
-    });
+    })
+};
 
 #[derive(Clone, Copy)]
 pub enum MixedFault {

@@ -128,6 +128,8 @@ pub struct Scenario {
     pub is_large: bool,
     /// The cluster begins on the build that `--release` names.
     pub needs_release: bool,
+    /// It changes nodes, witnesses or stores, and so ends with the [drill](crate::drill). One that makes a new cluster runs that itself.
+    pub changes_the_cluster: bool,
 }
 
 impl Scenario {
@@ -147,6 +149,7 @@ impl Scenario {
             is_timed: false,
             is_large: false,
             needs_release: false,
+            changes_the_cluster: false,
         }
     }
 }

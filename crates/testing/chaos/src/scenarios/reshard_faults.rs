@@ -13,6 +13,7 @@ use crate::operator::numbers;
 use crate::recording_client::{at_once, submit};
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     spare_nodes: 3,
     ..Scenario::new(

@@ -15,6 +15,7 @@ use tollgate_payment::{Input, PaymentId};
 use super::Scenario;
 use crate::aftermath::{check_export, check_nothing_repeats, client_of, lost_acks, tollgate};
 use crate::check::Promise;
+use crate::drill::drill;
 use crate::harness::Harness;
 use crate::record::{Micros, RecordedReply};
 use crate::recording_client::submit;
@@ -64,7 +65,7 @@ async fn play(harness: &mut Harness, survivor: Survivor) -> Result<()> {
     let mut new = found(harness, &plan).await?;
     new.start().await?;
     harness.report.figure("restored_s", harness.seconds_since(destroyed));
-    let checked = check(harness, &new, (survivor, destroyed), spare).await;
+    let checked = check(harness, &mut new, (survivor, destroyed), spare).await;
     if checked.is_err() {
         new.keep_files();
     }
@@ -154,7 +155,7 @@ async fn kill_at(step: &str, command: &mut Command) -> Result<()> {
 
 async fn check(
     harness: &mut Harness,
-    new: &LocalCluster,
+    new: &mut LocalCluster,
     (survivor, destroyed): (Survivor, Micros),
     spare: Input,
 ) -> Result<()> {
@@ -185,7 +186,7 @@ async fn check(
     client_of(new)?.submit(&signer.take([spare])).await.context("spending a coin of the old cluster")?;
     wake(harness, spare).await?;
     harness.report.figure("exported_coins", check_export(new).await? as f64);
-    Ok(())
+    drill(new, &signer).await
 }
 
 /// The new cluster has spent `spare`.

@@ -13,6 +13,7 @@ use super::Scenario;
 use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     ..Scenario::new(
         "rolling-upgrade",

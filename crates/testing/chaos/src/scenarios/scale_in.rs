@@ -7,6 +7,7 @@ use super::Scenario;
 use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 12,
     ..Scenario::new("scale-in", "Drain 6 of 12 nodes, and delete their data", |harness| {
         Box::pin(play(harness))

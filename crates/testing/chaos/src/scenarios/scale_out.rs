@@ -6,6 +6,7 @@ use super::Scenario;
 use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     spare_nodes: 9,
     ..Scenario::new("scale-out", "Grow from 3 nodes to 12", |harness| Box::pin(play(harness)))

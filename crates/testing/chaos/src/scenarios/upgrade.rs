@@ -23,6 +23,7 @@ use crate::record::RecordedReply;
 use crate::recording_client::submit;
 
 pub const SCENARIO: Scenario = Scenario {
+    changes_the_cluster: true,
     witnesses: 0,
     needs_release: true,
     adjust: |spec| (spec.proxied, spec.shards) = (false, Some(6)),

@@ -12,6 +12,7 @@ use crate::faults::disk;
 use crate::harness::Harness;
 
 pub const FAULTS: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     ..Scenario::new(
         "witness-faults",
@@ -21,6 +22,7 @@ pub const FAULTS: Scenario = Scenario {
 };
 
 pub const OLD_DISK: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     ..Scenario::new(
         "witness-old-disk",
@@ -30,6 +32,7 @@ pub const OLD_DISK: Scenario = Scenario {
 };
 
 pub const LOSS: Scenario = Scenario {
+    changes_the_cluster: true,
     nodes: 3,
     witnesses: 4,
     ..Scenario::new("witness-loss", "Kill one witness, and a second once the spare is in", |it| {
