@@ -2,7 +2,7 @@
 
 - [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
 - [A client can delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
-- [An abandonment needs further steps that it does not name](abandoning-needs-more-steps.md)
+- [An abandonment needs further steps](abandoning-needs-more-steps.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)

@@ -161,6 +161,11 @@ async fn abandon(
             "Abandoned {names}. Now give each a successor: tollgate witness replace OLD NEW --host HOST"
         );
     }
+    if statement.nothing_else_survives {
+        println!(
+            "If the nodes still name a store that is lost, the shards wait for: tollgate give-up-store STORE"
+        );
+    }
     if !silent.is_empty() {
         println!("No answer came from {}. Repeat this command when that changes.", silent.join(", "));
     }
