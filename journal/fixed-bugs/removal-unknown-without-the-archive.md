@@ -1,7 +1,7 @@
 # Without the archive, a process started unaware of a removal
 
 - **Outcome:** Fixed, unless [nobody whom it asks knows better](../open-bugs/removal-known-to-nobody-in-reach.md).
-- **Test:** `a_witness_without_its_disk_and_the_archive_refuses_a_removed_node` and `a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses`, in the cluster tests.
+- **Test:** `a_witness_without_its_disk_and_the_archive_refuses_a_removed_node`, `a_node_without_its_disk_and_the_archive_joins_through_no_removed_seed` and `a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses`, in the cluster tests.
 - **Cost:** While no store answers, a node starts only once two witnesses answer, and up to 2 s later if another hangs. A witness that starts takes marks only once two nodes have called it, so in a cluster of one node it waits for a store.
 
 A developer (a model) left this gap in [the fix for removed machines](removed-node-is-let-in.md), and a second reader (a model) proposed the cure. A process whose disk lacked a removal, and which read no store within 2 s, took the removed certificate until a node told it. The key's holder could send marks, or have a witness revoke every sound node for good.
@@ -11,7 +11,7 @@ Silence of the archive had been taken for an empty list. It now means "unknown",
 - A node then asks every witness before it serves its peer port, and needs as many answers as a commit does.
 - A witness takes no mark and no name until two nodes have called it, of which neither says that the other is revoked. It then believes those two. One leaked key cannot make such a pair with a node that knows of its removal.
 
-Both go on as soon as a store answers.
+Both go on as soon as a store answers. A node on an empty disk knows no witness yet, so it asks all its seeds, and joins through none that another has named.
 
 ## A test that was wrong
 

@@ -1,9 +1,12 @@
 //! How a node with an empty data directory becomes a member: it requests a seed, which requests the directory.
 
+use std::collections::BTreeSet;
 use std::{net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use backon::{BackoffBuilder, ExponentialBuilder};
+use borsh::BorshDeserialize;
+use futures::future::join_all;
 use tollgate_directory::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
@@ -22,6 +25,7 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(10);
 /// Tries the seeds in turn until the cluster accepts or refuses this node. `reason` says why it has to join.
 pub async fn join(
     identity: &Identity,
+    revoked_in_archive: Option<BTreeSet<String>>,
     from: IpAddr,
     seeds: &[String],
     request: JoinRequest,
@@ -38,8 +42,12 @@ pub async fn join(
     let explain = |why: &str| starting.explain(format!("{reason}, and waits to join the cluster: {why}"));
     explain("no seed has answered yet");
     for pause in backoff.without_max_times().build() {
+        identity.revoke(match &revoked_in_archive {
+            Some(names) => names.clone(),
+            None => revoked_at_seeds(identity, from, seeds).await,
+        });
         for seed in seeds {
-            match ask(identity, from, seed, &request).await {
+            match ask::<CommandOutcome>(identity, from, seed, &request).await {
                 Ok(Ok(CommandReply::Joined(join_info))) => return Ok(*join_info),
                 Ok(Ok(reply)) => bail!("{seed} answered a request to join with {reply:?}"),
                 Ok(Err(CommandError::Unavailable)) => {
@@ -60,7 +68,19 @@ pub async fn join(
     unreachable!("the back-off has no limit on attempts")
 }
 
-async fn ask(identity: &Identity, from: IpAddr, seed: &str, request: &[u8]) -> Result<CommandOutcome> {
+/// Every seed is believed. A removed one can thus keep this node from joining, but cannot have it join a false cluster.
+async fn revoked_at_seeds(identity: &Identity, from: IpAddr, seeds: &[String]) -> BTreeSet<String> {
+    let request = PeerCall::RemovedNames.encode();
+    let lists = join_all(seeds.iter().map(|seed| ask::<Vec<String>>(identity, from, seed, &request))).await;
+    lists.into_iter().flatten().flatten().collect()
+}
+
+async fn ask<T: BorshDeserialize>(
+    identity: &Identity,
+    from: IpAddr,
+    seed: &str,
+    request: &[u8],
+) -> Result<T> {
     let reply =
         tokio::time::timeout(SEED_TIMEOUT, tollgate_mesh::call(identity, from, seed, request)).await??;
     borsh::from_slice(&reply).context("the seed's answer cannot be read")

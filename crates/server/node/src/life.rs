@@ -137,8 +137,8 @@ async fn start(
             let request = JoinRequest { token: data_dir.join_token(&profile)?, profile, discards };
             // A removed node may be among the seeds. The epoch is a guess until the cluster has answered.
             let caller = Identity::new(&credentials)?;
-            caller.revoke(revoked_in_archive(&config.store_openers()?, None).await.unwrap_or_default());
-            let join_info = join(&caller, from, &config.seeds, request, &starting, &reason).await?;
+            let revoked = revoked_in_archive(&config.store_openers()?, None).await;
+            let join_info = join(&caller, revoked, from, &config.seeds, request, &starting, &reason).await?;
             // Not before, since the directory admits the node only if its groups can do without the data.
             if discards.is_some() {
                 // An operator may put that data back, and it must not join under this ID again.

@@ -18,6 +18,8 @@ pub enum PeerCall {
     /// Answered with the node's ID.
     Identify,
     RollCall,
+    /// Answered with the names of the removed nodes and witnesses. Since format 26.
+    RemovedNames,
 }
 
 impl PeerCall {

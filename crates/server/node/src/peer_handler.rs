@@ -38,6 +38,9 @@ impl Handler for PeerHandler {
                 }
                 Ok(PeerCall::ReadSpool(query)) => feed::answer_peer(self.feed.clone(), query).await,
                 Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &caller, &query)),
+                Ok(PeerCall::RemovedNames) => {
+                    encode(Vec::from_iter(self.peer_views.view.current().revoked_names()))
+                }
                 Ok(PeerCall::Identify) => encode(self.peer_views.id),
                 Ok(PeerCall::RollCall) => {
                     let (Progress { id, name, .. }, view) = (&*self.progress, self.peer_views.view.current());

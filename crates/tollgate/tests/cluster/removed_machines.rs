@@ -247,6 +247,24 @@ async fn a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses
 }
 
 #[tokio::test]
+async fn a_node_without_its_disk_and_the_archive_joins_through_no_removed_seed() {
+    let (mut cluster, key) = cluster_and_leaked_key().await;
+    remove(&cluster).await;
+    // Its first seed is the removed node.
+    let new = cluster.local.add_node().unwrap();
+    unmount_the_archive(&cluster);
+    let bind = async || tokio::net::TcpListener::bind(cluster.local.node(3).peer_listen).await.ok();
+    let serve = |reader: ChannelReader| reader.run(Duration::ZERO, |()| Ok(()));
+    let _port = Channel::listen(key, eventually("its port", bind).await, |()| None, serve).unwrap();
+    let node = cluster.local.node_mut(new);
+    node.set("role", "validator");
+    node.start().unwrap();
+    node.wait_until_ready().await.unwrap();
+    let log = node.log_tail(usize::MAX);
+    assert!(log.lines().any(|it| it.contains("cannot join yet") && it.contains(REFUSED)), "{log}");
+}
+
+#[tokio::test]
 async fn two_removed_nodes_cannot_vouch_for_each_other() {
     let (mut cluster, key) = cluster_and_leaked_key().await;
     let second = leak_a_key(&mut cluster).await;
