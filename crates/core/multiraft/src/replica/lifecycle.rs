@@ -17,7 +17,6 @@ use crate::disk::Disk;
 use crate::raft_node::RaftNode;
 
 #[derive(Default)]
-#[expect(clippy::large_enum_variant, reason = "each replica has one, and any may lead")]
 pub(super) enum Lifecycle<M> {
     /// It can vote, but needs a split or a snapshot to give it a state before it can take entries.
     #[default]
