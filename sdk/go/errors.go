@@ -3,6 +3,7 @@ package tollgate
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // ErrInDoubt marks a submission that got no final answer. The payment may have been accepted, or may still be.
@@ -11,6 +12,18 @@ var ErrInDoubt = errors.New("the payment is in doubt")
 
 // ErrInsufficientFunds says that the coins at hand do not cover an amount.
 var ErrInsufficientFunds = errors.New("the coins do not cover the amount")
+
+// MaybePaidEarlierError ends a wait for an invoice at an index that began from an export, and so lacks earlier payments.
+type MaybePaidEarlierError struct {
+	// Start is the export's time.
+	Start time.Time
+	// Ended is why the wait ended. It is not wrapped, since callers take a passed deadline for an unpaid invoice.
+	Ended error
+}
+
+func (e *MaybePaidEarlierError) Error() string {
+	return fmt.Sprintf("the invoice may have been paid before the index began, at timestamp %d (%v)", e.Start.UnixMicro(), e.Ended)
+}
 
 // RejectionError says that a payment breaks a rule, so that these bytes will never be accepted.
 type RejectionError struct {

@@ -1,10 +1,13 @@
 package tollgate
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -25,5 +28,25 @@ func TestAHistoryNamesItsBeginning(t *testing.T) {
 	server.Close()
 	if !slices.Equal(starts, []string{"0", "7"}) {
 		t.Error(starts)
+	}
+}
+
+func TestAWaitSaysThatAnIndexFromAnExportMayLackThePayment(t *testing.T) {
+	for _, startUs := range []int64{0, 7} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var asked atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			// By then the client has read the ledger's ID and one page.
+			if asked.Add(1) > 2 {
+				cancel()
+			}
+			fmt.Fprintf(w, `{"payments": [], "complete_until_us": "9", "start_us": "%d"}`, startUs)
+		}))
+		_, err := must(NewIndex(Config{IndexURLs: []string{server.URL}})).WaitForInvoice(ctx, PaymentRequest{})
+		server.Close()
+		earlier, isEarlier := errors.AsType[*MaybePaidEarlierError](err)
+		if isEarlier != (startUs > 0) || errors.Is(err, ctx.Err()) == isEarlier || (isEarlier && earlier.Start.UnixMicro() != 7) {
+			t.Error(startUs, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package tollgate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -105,6 +106,7 @@ func (x *Index) HistorySince(ctx context.Context, owner Owner, since time.Time) 
 }
 
 // WaitForInvoice gives the first payment that settles the request. It gives the same one every time, so record that you have delivered.
+// If the wait ends first, and the index began from an export, the error is a [MaybePaidEarlierError].
 func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Entry, error) {
 	var about struct{ Ledger LedgerID }
 	if err := x.questions.get(ctx, "/v1/index?any_database=true", &about); err != nil {
@@ -114,6 +116,13 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 		return Entry{}, fmt.Errorf("the request is for another ledger, %s", request.Ledger)
 	}
 	query := url.Values{"reference": {request.Reference}}
+	var startUs int64
+	end := func(err error) (Entry, error) {
+		if startUs > 0 && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)) {
+			err = &MaybePaidEarlierError{time.UnixMicro(startUs), err}
+		}
+		return Entry{}, err
+	}
 	for {
 		var paid *Entry
 		transport, hasPlace := x.questions, x.waiting.Add(1) <= maxOpenCalls
@@ -121,7 +130,7 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 			transport = x.waits
 		}
 		query.Set("wait_for_match", strconv.FormatBool(hasPlace))
-		completeUs, err := visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
+		seen, err := visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
 			if string(entry.Reference) == request.Reference && entry.Change == 0 && entry.Received >= max(1, request.Amount) {
 				paid = &entry
 			}
@@ -129,25 +138,32 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 		})
 		x.waiting.Add(-1)
 		if err != nil {
-			return Entry{}, err
+			return end(err)
 		}
 		if paid != nil {
 			return *paid, nil
 		}
+		startUs = seen.StartUs
 		// A payment that falls short would match again at once.
-		query.Set("from", strconv.FormatInt(completeUs+1, 10))
+		query.Set("from", strconv.FormatInt(seen.CompleteUntilUs+1, 10))
 		if !hasPlace {
 			select {
 			case <-time.After(askAgainAfter):
 			case <-ctx.Done():
-				return Entry{}, ctx.Err()
+				return end(ctx.Err())
 			}
 		}
 	}
 }
 
-// visitEntries returns the time up to which it has seen all.
-func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Values, visit func(Entry) bool) (int64, error) {
+// span is the time of which the index has every payment.
+type span struct {
+	StartUs         int64 `json:"start_us,string"`
+	CompleteUntilUs int64 `json:"complete_until_us,string"`
+}
+
+// visitEntries returns the last page's span, if it gets there.
+func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Values, visit func(Entry) bool) (span, error) {
 	query = maps.Clone(query)
 	for {
 		var page struct {
@@ -158,22 +174,22 @@ func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Valu
 				Reference              hexBytes `json:"reference_hex"`
 				Counterparties         []string
 			}
-			NextCursor      string `json:"next_cursor"`
-			CompleteUntilUs int64  `json:"complete_until_us,string"`
+			NextCursor string `json:"next_cursor"`
+			span
 		}
 		if err := t.get(ctx, ownerPath(owner, "payments?order=oldest&limit=1000&"+query.Encode()), &page); err != nil {
-			return 0, err
+			return span{}, err
 		}
 		if page.Payments == nil {
-			return 0, errMisfit
+			return span{}, errMisfit
 		}
 		for _, p := range page.Payments {
 			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties}) {
-				return 0, nil
+				return span{}, nil
 			}
 		}
 		if page.NextCursor == "" {
-			return page.CompleteUntilUs, nil
+			return page.span, nil
 		}
 		query.Set("cursor", page.NextCursor)
 		query.Del("wait_for")

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Coin, Kind } from "./encoding.js";
-import { ApiError, InsufficientFundsError } from "./errors.js";
+import { ApiError, InsufficientFundsError, MaybePaidEarlierError, UnavailableError } from "./errors.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
 import type { PaymentRequest } from "./request.js";
 import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
@@ -84,7 +84,10 @@ export class Index {
     for await (const page of pages(this.#questions, address, query, options)) yield* page.payments.map(readEntry);
   }
 
-  /** Waits for the first payment that settles the request. It gives the same one every time, so record that you have delivered. */
+  /**
+   * Waits for the first payment that settles the request. It gives the same one every time, so record that you have
+   * delivered. If the wait ends first, and the index began from an export, it throws `MaybePaidEarlierError`.
+   */
   async waitForInvoice(
     { ledger, address, amount = 1n, reference }: PaymentRequest,
     options: CallOptions = {},
@@ -96,6 +99,7 @@ export class Index {
     const settles = (it: Entry) =>
       Buffer.from(reference).equals(it.reference) && it.change === 0n && it.received >= (amount || 1n);
     const query: Query = { reference };
+    let startUs = 0n;
     for (;;) {
       const hasPlace = ++this.#waiting <= MAX_OPEN_CALLS;
       query.wait_for_match = String(hasPlace);
@@ -103,9 +107,13 @@ export class Index {
         for await (const page of pages(hasPlace ? this.#waits : this.#questions, address, query, options)) {
           const paid = page.payments.map(readEntry).find(settles);
           if (paid) return paid;
+          startUs = BigInt(page.start_us ?? 0);
           // A payment that falls short would match again at once.
           query.from = String(BigInt(page.complete_until_us) + 1n);
         }
+      } catch (error) {
+        if (startUs && error instanceof UnavailableError) throw new MaybePaidEarlierError(startUs, { cause: error });
+        throw error;
       } finally {
         this.#waiting -= 1;
       }
@@ -163,7 +171,7 @@ function revisionOf(list: unknown): string {
 async function* pages(transport: Transport, address: string, first: Query, options: CallOptions) {
   const query: Query = { ...first, order: "oldest", limit: "1000" };
   for (;;) {
-    const page = await ask<{ payments: EntryJson[]; next_cursor: string | null }>(
+    const page = await ask<{ payments: EntryJson[]; next_cursor: string | null; start_us?: string }>(
       transport,
       address,
       "payments",

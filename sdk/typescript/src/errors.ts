@@ -21,6 +21,16 @@ export class InDoubtError extends TollgateError {}
 /** There was no answer in time, or no endpoint can be used. The `cause` says why. */
 export class UnavailableError extends TollgateError {}
 
+/** A wait for an invoice has ended, and the index, which began from an export, lacks the payments up to `startUs`. */
+export class MaybePaidEarlierError extends TollgateError {
+  constructor(
+    readonly startUs: bigint,
+    options?: ErrorOptions,
+  ) {
+    super(`the invoice may have been paid before the index began, at timestamp ${startUs}`, options);
+  }
+}
+
 export class InsufficientFundsError extends TollgateError {}
 
 /** A refusal by a node or by the index. It does not say what became of a payment. */

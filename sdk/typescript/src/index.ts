@@ -14,6 +14,7 @@ export {
   ApiError,
   InDoubtError,
   InsufficientFundsError,
+  MaybePaidEarlierError,
   RejectedError,
   TollgateError,
   UnavailableError,
