@@ -6,9 +6,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| If its search does not end, `receive` misses a refund that another program made from other coins, as 1.0.0 did. A tester has shown this. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
-| A webhook that is confirmed while a store is down is lost with its database, and an old disk of 1.0.0 brings back a secret that 1.0.0 had replaced. A tester has shown both. | [entry](fixed-bugs/webhooks-newer-than-their-backup.md) |
-| On an index that began `--from-export`, Go's and TypeScript's wait for an invoice that was paid before the export ends only at its deadline, like one that is unpaid. | [manual](../docs/balances.md) |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security

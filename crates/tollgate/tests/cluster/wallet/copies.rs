@@ -292,17 +292,19 @@ async fn wallets_that_have_searched_once_go_on_without_the_feed() {
         let coin = told(&bob.run(&pay)["coins"][0]);
         backup.refuses(&pay, "not known");
         let receive = format!("receive {coin} --invoice {name} {blind}");
-        shop.run(&receive);
+        shop.refuses(&receive, "not known");
+        shop.run(&format!("receive {coin} --invoice {name} --deadline 90"));
         till.refuses(&receive, "not known");
     }
 }
 
 #[tokio::test]
 async fn a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let (till, [sale, _]) = (shop.copy("till", ""), bob.pay(&shop.address("address"), 100));
     shop.run(&format!("pay {} 100 --reference refund:{}", bob.address("address"), &sale[..56]));
+    till.refuses(&format!("receive {sale} {}", issue(&cluster, "blind --scope pay")), "not known");
     till.refuses(&format!("receive {sale} --deadline 90"), "refunds have left 0");
 }
 

@@ -15,6 +15,8 @@ pub(super) struct Offer {
     /// All that the parent pays to the main key. At an invoice's key only this coin counts, since no search finds others.
     pub paid: u64,
     pub first_coin: Option<FirstCoin>,
+    /// The parent's.
+    pub timestamp_us: Option<u64>,
 }
 
 impl Wallet {
@@ -39,12 +41,15 @@ impl Wallet {
         self.refuse_if_in_doubt()?;
         let deadline = self.deadline();
         loop {
-            let search = self.search_for(amount.get(), |trail| [trail.head()]).await?;
+            let search = self.search_for(amount.get()).await?;
             let earlier = self.earlier(request.reference()).await?;
             match earlier.iter().filter(|it| it.outputs.contains(&payee)).max_by_key(|it| it.is_on_ledger) {
                 Some(paid) if paid.is_on_ledger => return Err(WalletError::AlreadyPaid(paid.id)),
                 Some(lost) => return Err(WalletError::MayReturn(lost.id)),
                 None => search.require()?,
+            }
+            if self.rule_out_lost_payments().await? {
+                continue;
             }
             let head = self.holdings.trail.head();
             if let Some(payment) = self.pay_from_anchor(head, payee, request.reference(), deadline).await? {
@@ -57,7 +62,7 @@ impl Wallet {
     /// any refunds. For an invoice, the other coins of its payment count too. It never succeeds for the wallet's change.
     ///
     /// It succeeds at most once for a coin in this folder, and once for an invoice in all copies of the wallet together.
-    /// Taking an invoice begins with a [search](Wallet::search), and pays the coin to the wallet itself.
+    /// It needs a complete [search](Wallet::search). Taking an invoice pays the coin to the wallet itself.
     pub async fn receive(
         &mut self,
         coin: CoinId,
@@ -79,16 +84,15 @@ impl Wallet {
             return Err(WalletError::Underpaid { paid, due });
         }
         let Some(invoice) = invoice else {
-            // A refund spends the payment's first coin, if nothing else has.
-            let first_coin = offer.first_coin.map_or(offer.coin, |it| it.coin);
-            if !matches!(self.client.coin(first_coin).await?, CoinState::Unspent(_)) {
-                self.search_for(0, |trail| [trail.refund_anchor(offer.first_coin)]).await?.require()?;
-            } else if self.holdings.trail.complete_in.is_none() {
-                // A refund of release 1.0.0 need not have. This command must work without the feed too.
-                self.catch_up(self.client.timeouts.deadline).await?;
+            // The coin is the wallet's to spend, even if the search fails.
+            if offer.is_unspent {
+                self.holdings.keep([offer.coin]);
+                self.holdings.found.insert(coin);
+                self.save()?;
             }
+            self.search_for_refunds(offer.timestamp_us).await?.require()?;
             self.refuse_if_refunded(&offer, due).await?;
-            self.keep_offer(&offer, None)?;
+            self.note_received(offer.coin, None)?;
             self.last_received = Some((offer.coin, None));
             return Ok(());
         };
@@ -97,7 +101,8 @@ impl Wallet {
         for first in Vec::from_iter(self.received_for(invoice)) {
             match self.client.status(first.payment).await? {
                 PaymentState::Accepted => {
-                    self.keep_offer(&offer, Some(invoice))?;
+                    self.holdings.keep(offer.is_unspent.then_some(offer.coin));
+                    self.note_received(offer.coin, Some(invoice))?;
                     return Err(WalletError::InvoiceTaken(first));
                 }
                 state if state.is_gone() => lost = Some(first),
@@ -172,11 +177,6 @@ impl Wallet {
         self.holdings.offered.iter().any(|(it, _)| *it == coin)
     }
 
-    fn keep_offer(&mut self, offer: &Offer, invoice: Option<&str>) -> Result<(), WalletError> {
-        self.holdings.keep(offer.is_unspent.then_some(offer.coin));
-        self.note_received(offer.coin, invoice)
-    }
-
     fn note_received(&mut self, coin: Input, invoice: Option<&str>) -> Result<(), WalletError> {
         self.holdings.found.remove(&coin.coin);
         self.holdings.history.push(WalletEvent::Received { coin, invoice: invoice.map(String::from) });
@@ -198,10 +198,9 @@ impl Wallet {
             }
             break;
         }
-        let (parent, first_coin) = match self.client.payment(id.payment).await {
+        let (parent, timestamp_us) = match self.client.payment(id.payment).await {
             Ok(FoundPayment::Accepted { signed, timestamp_us }) => {
-                let first_coin = FirstCoin::of(self.owner(), signed.payment(), timestamp_us);
-                (Some(signed.into_payment()), first_coin)
+                (Some(signed.into_payment()), Some(timestamp_us))
             }
             Ok(_) => return Err(WalletError::SpentOrMissing),
             // A token for the main key does not cover a payment to an invoice's key.
@@ -215,6 +214,7 @@ impl Wallet {
             Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
             _ => amount.get(),
         };
-        Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, parent })
+        let first_coin = parent.as_ref().and_then(|it| FirstCoin::of(self.owner(), it, timestamp_us?));
+        Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, timestamp_us, parent })
     }
 }

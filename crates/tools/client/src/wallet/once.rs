@@ -2,18 +2,18 @@
 //!
 //! A copy sees from its trail that the thing is still to do, and makes a payment that spends an *anchor*. That is a coin
 //! which all copies choose alike, and which stays the anchor for as long as it is unspent. So if another copy has done the
-//! same beyond that trail, the two payments are rivals, and the ledger accepts only one. The loser searches again. The trail
-//! thus need not reach the present. Python's `Index.refund` chooses the same anchor as a wallet's refund.
+//! same beyond that trail, the two payments are rivals, and the ledger accepts only one. The loser searches again. A request's
+//! trail thus need not reach the present. Python's `Index.refund` chooses the same anchor as a wallet's refund.
 //!
 //! journal/decisions/once-in-the-wallet.md has the argument, and the other designs.
 
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use tollgate_payment::{Draft, Input, Output, Payment, PaymentId, RejectReason};
+use tollgate_payment::{Draft, Expiry, Input, Output, Payment, PaymentId, RejectReason};
 
-use super::trail::Trail;
 use super::{Search, Wallet, WalletError, WalletEvent, selection};
+use crate::present::id_at;
 use crate::{CoinState, Error, PaymentState};
 
 /// The feed gets this share of the deadline, before the wallet tries to go on without it.
@@ -28,36 +28,57 @@ pub(super) struct Earlier {
 }
 
 impl Wallet {
-    /// Searches until the wallet can decide. That counts as complete sooner, if it has the money that is `needed`, and all
-    /// these anchors are unspent.
-    pub(super) async fn search_for<const N: usize>(
-        &mut self,
-        needed: u64,
-        anchors: impl Fn(&Trail) -> [Option<Input>; N],
-    ) -> Result<Search, WalletError> {
+    /// Searches until the wallet can decide on a request. That counts as complete sooner, if it has the money that is
+    /// `needed`, and the anchor is unspent.
+    pub(super) async fn search_for(&mut self, needed: u64) -> Result<Search, WalletError> {
         let (all, mut search) = (self.client.timeouts.deadline, Search::Complete);
         for time in [all / FIRST_SEARCH_ONE_IN, all - all / FIRST_SEARCH_ONE_IN] {
             search = self.catch_up(time).await?;
-            if search == Search::Complete || (self.confirm(&anchors).await && self.balance() >= needed.into())
-            {
+            if search == Search::Complete || (self.confirm_head().await && self.balance() >= needed.into()) {
                 return Ok(Search::Complete);
             }
         }
         Ok(search)
     }
 
-    /// Whether each is known and unspent. That proves nothing after a restore, which makes spent coins unspent.
-    async fn confirm<const N: usize>(&mut self, anchors: impl Fn(&Trail) -> [Option<Input>; N]) -> bool {
+    /// Whether it is known and unspent. That proves nothing after a restore, which makes spent coins unspent.
+    async fn confirm_head(&mut self) -> bool {
         let client = self.client.with_deadline(self.client.timeouts.deadline / FIRST_SEARCH_ONE_IN);
         self.follow_accepted_receipts(&client).await;
-        for anchor in anchors(&self.holdings.trail) {
-            let Some((anchor, epoch)) = anchor.zip(self.holdings.trail.complete_in) else { return false };
-            match tokio::try_join!(client.coin(anchor), client.watermark(anchor.coin.payment)) {
-                Ok((CoinState::Unspent(_), shard)) if shard.epoch == epoch => self.holdings.keep([anchor]),
-                _ => return false,
+        let trail = &self.holdings.trail;
+        let Some((head, epoch)) = trail.head().zip(trail.complete_in) else { return false };
+        let answers = tokio::try_join!(client.coin(head), client.watermark(head.coin.payment));
+        let is_unspent = matches!(answers, Ok((CoinState::Unspent(_), shard)) if shard.epoch == epoch);
+        self.holdings.keep(is_unspent.then_some(head));
+        is_unspent
+    }
+
+    /// A restore may have lost a payment that this folder never saw, and its payee can send that again. So this fails while
+    /// any lost payment can return. It says whether there was a restore to check, in which case the last search is too old.
+    pub(super) async fn rule_out_lost_payments(&mut self) -> Result<bool, WalletError> {
+        if self.holdings.trail.ended_shards.is_empty() {
+            return Ok(false);
+        }
+        let last_expiry = self.client.lasting_access(None, self.owner()).await?.last_lost_expiry;
+        if last_expiry > 0 && self.client.present().await?.earliest() / 1_000_000 <= last_expiry.into() {
+            return Err(WalletError::JustRestored);
+        }
+        // A node of release 1.0.0 names no such expiry. This misses a shard that split off after the cut.
+        for &shard in &self.holdings.trail.ended_shards {
+            // The ledger says `maybe_lost` of every ID in the old shard's range, up to the latest expiry that it may have lost.
+            let mut second = self.client.watermark(id_at(shard)).await?.timestamp_us / 1_000_000;
+            loop {
+                let expiry = Expiry(u32::try_from(second).map_err(|_| WalletError::JustRestored)?);
+                match self.client.status(id_at(shard).with_expiry(expiry)).await? {
+                    PaymentState::MaybeLost { for_good: false } => return Err(WalletError::JustRestored),
+                    PaymentState::MaybeLost { for_good: true } => second += 1,
+                    _ => break,
+                }
             }
         }
-        true
+        self.holdings.trail.ended_shards.clear();
+        self.holdings.trail.complete_in = None;
+        Ok(true)
     }
 
     /// The wallet's payments with this reference, as of the last search, but for those that are lost for good.

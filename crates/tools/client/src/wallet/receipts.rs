@@ -13,7 +13,6 @@ use tollgate_payment::{
 
 use super::invoices::Offer;
 use super::once::unless_beaten;
-use super::trail::Trail;
 use super::{Cosigner, Wallet, WalletError, WalletEvent};
 use crate::Client;
 
@@ -26,15 +25,16 @@ impl Wallet {
         due: Amount,
     ) -> Result<PaymentId, WalletError> {
         let (key, deadline) = (self.key.for_invoice(invoice), self.deadline());
-        // They make the receipt a rival of every other, and of the offer's refunds.
-        let anchors = |trail: &Trail| [trail.head(), trail.refund_anchor(offer.first_coin)];
         loop {
-            let search = self.search_for(0, anchors).await?;
+            let search = self.search_for_refunds(offer.timestamp_us).await?;
             self.refuse_if_taken(invoice, &key.public().to_string()).await?;
             search.require()?;
             self.refuse_if_refunded(offer, due).await?;
 
-            let mut inputs = Vec::from_iter(anchors(&self.holdings.trail).into_iter().flatten());
+            // They make the receipt a rival of every other, and of the offer's refunds.
+            let trail = &self.holdings.trail;
+            let mut inputs =
+                Vec::from_iter(trail.head().into_iter().chain(trail.refund_anchor(offer.first_coin)));
             if inputs.is_empty() {
                 let any = *self.coins().first().ok_or(WalletError::NoCoinForReceipt)?;
                 self.move_to_main_key(&[any]).await?;

@@ -3,14 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_payment::{Address, Amount, Expiry, Output, Payment, PaymentId};
+use tollgate_payment::{Address, Amount, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
 use super::trail::FirstCoin;
-use super::{Wallet, WalletError, WalletEvent};
+use super::{Search, Wallet, WalletError, WalletEvent};
+use crate::FoundPayment;
 use crate::index::refund_reference;
-use crate::present::id_at;
-use crate::{FoundPayment, PaymentState};
 
 impl Wallet {
     /// Pays back `amount`, or else all that has yet to be refunded. It goes to the payer, unless `to` is given. It begins
@@ -35,13 +34,11 @@ impl Wallet {
         let first_coin = FirstCoin::of(self.owner(), signed.payment(), timestamp_us);
         let (reference, deadline) = (refund_reference(id), self.deadline());
         loop {
-            // Other programs' refunds, such as those of Python's client in 1.0.0, need not spend the anchor.
-            self.catch_up(self.client.timeouts.deadline).await?.require()?;
-            self.search_invoice_keys(timestamp_us).await?;
+            self.search_for_refunds(Some(timestamp_us)).await?.require()?;
             let left = self.left_of(id, paid).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };
-            if self.rule_out_lost_refunds().await? {
+            if self.rule_out_lost_payments().await? {
                 continue;
             }
             let anchor = self.holdings.trail.refund_anchor(first_coin);
@@ -51,31 +48,17 @@ impl Wallet {
         }
     }
 
-    /// A restore may have lost a refund that this folder never saw, and its payee can send that again. So this fails while
-    /// any lost payment can return. It says whether there was a restore to check, in which case the last search is too old.
-    async fn rule_out_lost_refunds(&mut self) -> Result<bool, WalletError> {
-        if self.holdings.trail.ended_shards.is_empty() {
-            return Ok(false);
+    /// Finds the refunds of the payment with this timestamp. Another program's refund may spend any coin, even one that this
+    /// folder has never heard of, so only a complete search shows that there is no other.
+    pub(super) async fn search_for_refunds(
+        &mut self,
+        timestamp_us: Option<u64>,
+    ) -> Result<Search, WalletError> {
+        let search = self.catch_up(self.client.timeouts.deadline).await?;
+        if let (Search::Complete, Some(timestamp_us)) = (&search, timestamp_us) {
+            self.search_invoice_keys(timestamp_us).await?;
         }
-        let last_expiry = self.client.lasting_access(None, self.owner()).await?.last_lost_expiry;
-        if last_expiry > 0 && self.client.present().await?.earliest() / 1_000_000 <= last_expiry.into() {
-            return Err(WalletError::JustRestored);
-        }
-        // A node of release 1.0.0 names no such expiry. This misses a shard that split off after the cut.
-        for &shard in &self.holdings.trail.ended_shards {
-            // The ledger says `maybe_lost` of every ID in the old shard's range, up to the latest expiry that it may have lost.
-            let mut second = self.client.watermark(id_at(shard)).await?.timestamp_us / 1_000_000;
-            loop {
-                let expiry = Expiry(u32::try_from(second).map_err(|_| WalletError::JustRestored)?);
-                match self.client.status(id_at(shard).with_expiry(expiry)).await? {
-                    PaymentState::MaybeLost { for_good: false } => return Err(WalletError::JustRestored),
-                    PaymentState::MaybeLost { for_good: true } => second += 1,
-                    _ => break,
-                }
-            }
-        }
-        self.holdings.trail.ended_shards.clear();
-        Ok(true)
+        Ok(search)
     }
 
     /// By the last search. The payment's other coins that were received use up what its refunds leave.

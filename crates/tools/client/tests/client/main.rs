@@ -62,6 +62,8 @@ struct StubLedger {
     unspent: HashMap<CoinId, Output>,
     /// The ledger's time, in Unix seconds.
     time: u32,
+    /// The shard's watermark is at least this.
+    idle_until_us: u64,
     /// How many calls have read the feed from its beginning, in this epoch.
     reads_from_the_beginning: usize,
     is_feed_down: bool,
@@ -102,6 +104,10 @@ impl StubLedger {
         }
     }
 
+    fn watermark_us(&self) -> u64 {
+        self.idle_until_us.max(self.records.len() as u64)
+    }
+
     /// The next batch of a feed with one shard.
     fn feed(&self, cursor: &FeedCursor) -> Result<FeedBatch, FeedError> {
         if self.is_feed_down {
@@ -134,7 +140,7 @@ impl StubLedger {
         Ok(FeedBatch::Stream {
             before,
             payments: (1..).zip(&self.records).skip(before.position as usize).map(accepted).collect(),
-            after: vec![FeedPlace { position: end, watermark: end, is_ended, ..before }],
+            after: vec![FeedPlace { position: end, watermark: self.watermark_us(), is_ended, ..before }],
         })
     }
 
@@ -231,7 +237,7 @@ impl Service for StubNode {
     }
 
     fn watermark(&self, _: Caller, _: PaymentId) -> BoxFuture<'_, Option<tollgate_api::Watermark>> {
-        let timestamp_us = self.ledger_state.lock().records.len() as u64;
+        let timestamp_us = self.ledger_state.lock().watermark_us();
         let epoch = self.ledger_state.lock().epoch;
         Box::pin(async move { Some(tollgate_api::Watermark { epoch, last_prefix: u32::MAX, timestamp_us }) })
     }
@@ -309,6 +315,13 @@ impl StubCluster {
             (old.epoch + 1, old.records[kept..].iter().map(SignedPayment::id).collect());
         ledger.cut = kept as u64;
         old.records.into_iter().take(kept).for_each(|signed| _ = ledger.submit(signed));
+    }
+
+    /// Moves the ledger's time and the shard's watermark beyond this expiry.
+    fn pass(&self, expiry: Expiry) {
+        let mut ledger = self.0.lock();
+        ledger.time = expiry.0 + 1;
+        ledger.idle_until_us = u64::from(ledger.time) * 1_000_000;
     }
 
     fn spend_elsewhere(&self, input: Input) {

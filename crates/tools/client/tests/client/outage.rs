@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_client::index::refund_reference;
-use tollgate_client::wallet::{Wallet, WalletError};
+use tollgate_client::wallet::{Wallet, WalletError, read_key};
 
 use super::*;
 use crate::wallet::{copy_of, sale, wallet_with};
@@ -24,7 +24,8 @@ async fn one_copy_goes_on_without_the_feed_and_the_other_waits_for_it() {
         wallet.pay_request(&request(name), None).await.unwrap();
         assert!(matches!(wallet.pay_request(&request(name), None).await, Err(WalletError::AlreadyPaid(_))));
         let [first, second] = [(); 2].map(|()| sale(&cluster, wallet.owner(), name));
-        wallet.receive(first.coin, first.amount, Some(name), None).await.unwrap();
+        let blind = wallet.receive(first.coin, first.amount, Some(name), None).await;
+        assert!(matches!(blind, Err(WalletError::NotKnown(_))), "another program may have refunded it");
         let again = copy.receive(second.coin, second.amount, Some(name), None).await;
         assert!(matches!(again, Err(WalletError::NotKnown(_))));
         let refund = wallet.refund(second.coin.payment, None, None).await;
@@ -112,9 +113,9 @@ async fn a_killed_receive_does_not_stop_a_wallet_that_lacks_the_feed() {
     let cluster = StubCluster::default();
     let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
     wallet.search().await.unwrap();
-    cluster.0.lock().is_feed_down = true;
     let (killed, coin) = (copy_of(&folder), sale(&cluster, wallet.owner(), "a"));
     wallet.receive(coin.coin, coin.amount, Some("a"), None).await.unwrap();
+    cluster.0.lock().is_feed_down = true;
 
     let (path, receipt) =
         (killed.path().join(format!("{}.json", ledger().id)), cluster.0.lock().records.last().cloned());
@@ -127,4 +128,38 @@ async fn a_killed_receive_does_not_stop_a_wallet_that_lacks_the_feed() {
         wallet.receive(coin.coin, coin.amount, Some("a"), None).await,
         Err(WalletError::Interrupted)
     ));
+}
+
+#[tokio::test]
+async fn nothing_is_received_while_another_programs_refund_may_be_out_of_sight() {
+    for invoice in [None, Some("a")] {
+        let cluster = StubCluster::default();
+        let (folder, mut wallet) = wallet_with(&cluster, &[1]).await;
+        let paid = sale(&cluster, wallet.owner(), "a");
+        // It spends no coin that the wallet has heard of.
+        let draft = Draft::transfer(cluster.give(wallet.owner(), &[100]), vec![output(key(5).public(), 100)]);
+        let refund = Draft { reference: refund_reference(paid.coin.payment).into(), ..draft }.seal().unwrap();
+        let shop = read_key(&folder.path().join("key")).unwrap();
+        assert_eq!(cluster.0.lock().submit(refund.sign(&ledger(), &[&shop]).unwrap()), Verdict::Accepted);
+
+        cluster.0.lock().is_feed_down = true;
+        let blind = wallet.receive(paid.coin, paid.amount, invoice, None).await;
+        assert!(matches!(blind, Err(WalletError::NotKnown(_))), "{blind:?}");
+        cluster.0.lock().is_feed_down = false;
+        let seeing = wallet.receive(paid.coin, paid.amount, invoice, None).await;
+        assert!(matches!(seeing, Err(WalletError::Refunded { left: 0, .. })), "{seeing:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_coin_that_cannot_be_received_yet_can_be_spent_and_is_received_later() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[1]).await;
+    let Input { coin, amount, .. } = sale(&cluster, wallet.owner(), "");
+    cluster.0.lock().is_feed_down = true;
+    assert!(matches!(wallet.receive(coin, amount, None, None).await, Err(WalletError::NotKnown(_))));
+    wallet.pay(&[output(key(7).public(), 101)], b"").await.unwrap();
+    cluster.0.lock().is_feed_down = false;
+    wallet.receive(coin, amount, None, None).await.unwrap();
+    wallet.receive(coin, amount, None, None).await.unwrap_err();
 }

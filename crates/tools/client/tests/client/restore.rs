@@ -156,3 +156,38 @@ async fn a_copy_waits_for_a_refund_that_was_lost_in_a_shard_that_it_never_saw() 
     let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
     assert!(matches!(copy.refund(paid, None, None).await, Err(WalletError::JustRestored)));
 }
+
+#[tokio::test]
+async fn no_copy_pays_a_request_while_a_lost_payment_of_it_can_return() {
+    for returns in [true, false] {
+        let cluster = StubCluster::default();
+        let (folder, mut wallet) = wallet_with(&cluster, &[40]).await;
+        cluster.give(wallet.owner(), &[100]);
+        let backup = crate::wallet::copy_of(&folder);
+        let request =
+            PaymentRequest::new(ledger().id, Address(key(5).public()), Amount::new(30), "rent").unwrap();
+        // The restore brings this anchor back, so the two payments of the request would be no rivals.
+        wallet.pay(&[output(key(6).public(), 40)], b"").await.unwrap();
+        wallet.pay_request(&request, None).await.unwrap();
+        let lost = cluster.0.lock().records.last().cloned().unwrap();
+        cluster.restore(2);
+
+        let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+        let early = copy.pay_request(&request, None).await;
+        assert!(matches!(early, Err(WalletError::JustRestored)), "{early:?}");
+        let expiry = lost.id().expiry();
+        if returns {
+            assert_eq!(cluster.0.lock().submit(lost), Verdict::Accepted);
+        }
+        cluster.pass(expiry);
+        cluster.0.lock().is_feed_down = true;
+        let blind = copy.pay_request(&request, None).await;
+        assert!(matches!(blind, Err(WalletError::NotKnown(_))), "{blind:?}");
+        cluster.0.lock().is_feed_down = false;
+        let late = copy.pay_request(&request, None).await;
+        assert!(
+            matches!((returns, &late), (true, Err(WalletError::AlreadyPaid(_))) | (false, Ok(_))),
+            "{late:?}"
+        );
+    }
+}

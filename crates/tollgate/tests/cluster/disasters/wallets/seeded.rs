@@ -198,12 +198,7 @@ impl Run {
 
     fn check_ledger(&self) {
         for (invoice, sale, paid) in self.sales() {
-            // A copy that never saw a lost payment may have paid the request again, before that returned.
-            let was_kept = |id: &PaymentId| self.lost.iter().flatten().all(|it| it.id() != *id);
-            assert!(
-                self.payments_of_request(invoice).filter(was_kept).count() <= 1,
-                "request {invoice} was paid twice"
-            );
+            assert!(self.payments_of_request(invoice).count() <= 1, "request {invoice} was paid twice");
             assert!(self.refunded(sale, self.ledger.iter()) <= paid, "the refunds exceed {sale}");
         }
     }
