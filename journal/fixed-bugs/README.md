@@ -42,6 +42,7 @@
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](complete-copies.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
+- [A merge undid a loaded dump or a removal by 1.0.0, and an old disk of 1.0.0 undid a new secret](copies-undid-edits-of-hooks.md)
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
@@ -108,6 +109,7 @@
 - [A payment that was given up can come back if the archive has no trace of that restore](given-up-payment-leaves-no-trace.md)
 - [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
 - [`--give-up-plan` also hid the later plan that had founded a cluster](given-up-plan-hides-a-later-one.md)
+- [In Go and TypeScript, an invoice that was paid before the index's export looked unpaid](go-and-typescript-ignored-the-export.md)
 - [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [A leader without the archive kept choosing a successor whose disk hung](handover-to-a-hung-disk.md)
 - [A handover early in a replay undid acked payments](handover-undoes-acked-payments.md)
@@ -132,6 +134,7 @@
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
 - [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
 - [Through PgBouncer's transaction mode, the index started and answered only 503](index-behind-a-pooler.md)
+- [An index that was built beside another missed changes of webhooks for an hour](index-beside-another-missed-changes.md)
 - [The index hung after a failover from a frozen PostgreSQL server, and never tried a second host or address](index-hangs-after-a-failover.md)
 - [The index hung at its start, with two schemas or beside one hung database](index-hangs-at-its-start.md)
 - [The index's listener lacked the guards of a node's](index-listener-lacks-guards.md)
@@ -199,6 +202,7 @@
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
 - [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
+- [An old database sent webhooks to removed URLs, and signed with replaced secrets](old-database-sent-before-merging.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
 - [A majority on old disks spent coins twice](old-majority.md)
@@ -262,6 +266,7 @@
 - [`node rebuild` amid a move removed one of two survivors](rebuild-removes-a-survivor.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
+- [Without a complete search, `receive` took a payment that another program had refunded](receive-missed-a-refund.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
 - [A wallet repeated a refund that a restore had lost in a new shard](refund-lost-in-a-new-shard.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
@@ -286,6 +291,7 @@
 - [A replay undid acked payments that every disk still had](replay-undoes-acked-payments.md)
 - [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
 - [A reverted validator told its replies apart by 20 bits](reply-matched-by-20-bits.md)
+- [After a restore, a copy of a wallet paid a request whose lost payment could still return](request-paid-again-after-a-restore.md)
 - [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
 - [A restart in an outage does not stop two machines that have gone back in time](restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](restart-does-not-end-a-fork.md)
@@ -443,6 +449,7 @@
 - [A wallet paid no request and took no invoice while any shard or the archive was down](wallet-stopped-by-an-outage.md)
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
+- [While one store was down or one node hung, webhooks were confirmed and listed without their copies](webhooks-beside-a-down-store.md)
 - [A webhook that was newer than the backup of its database was lost with that database](webhooks-newer-than-their-backup.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)

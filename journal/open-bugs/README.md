@@ -23,11 +23,11 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
-- [After a restore, a copy of a wallet can repeat what the ledger has lost](restore-forgets-a-receipt.md)
+- [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
-- [A wallet that has never searched the feed pays no request and takes no invoice](wallet-needs-a-complete-search.md)
+- [Without the feed, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-a-complete-search.md)
 - [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)

@@ -260,9 +260,10 @@ impl Tollgate for Grpc {
         let call = match asked.action() {
             Action::List => LockerCall::List { from: key },
             Action::Get => LockerCall::Get { key },
-            Action::Put => LockerCall::Put { key, value: asked.value.clone() },
+            Action::Put => LockerCall::Put { key, value: asked.value.clone(), seen: asked.seen.clone() },
         };
-        or_retry(self.service.use_locker(token, call).await.map(|items| v1::LockerReply { items }))
+        let reply = self.service.use_locker(token, call).await;
+        or_retry(reply.map(|it| v1::LockerReply { items: it.items, is_partial: it.is_partial }))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

@@ -132,7 +132,7 @@ pub trait Service: Send + Sync + 'static {
         &'a self,
         _token: Option<&'a str>,
         _call: LockerCall,
-    ) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+    ) -> BoxFuture<'a, Option<LockerReply>> {
         Box::pin(async { None })
     }
 
@@ -152,7 +152,12 @@ pub trait Service: Send + Sync + 'static {
 pub enum LockerCall {
     List { from: u128 },
     Get { key: u128 },
-    Put { key: u128, value: Bytes },
+    Put { key: u128, value: Bytes, seen: Vec<Bytes> },
+}
+
+pub struct LockerReply {
+    pub items: Vec<Bytes>,
+    pub is_partial: bool,
 }
 
 /// Gives a whole payment within seconds, or says why it cannot be read now.

@@ -1,6 +1,10 @@
 //! Values that a client keeps in the stores. They are no part of the ledger, so only their client checks and repairs them.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
+use futures::TryStreamExt;
+use sha2::{Digest, Sha256};
 use tollgate_archive_rules::names;
 
 use crate::{Archive, Result};
@@ -18,18 +22,25 @@ impl Archive {
 }
 
 impl Locker<'_> {
-    pub async fn keys(self) -> Result<Vec<u128>> {
-        let names = self.archive.store.list(&self.folder).await?;
-        Ok(names.iter().filter_map(|it| u128::from_str_radix(it.rsplit('/').next()?, 16).ok()).collect())
+    /// Each with the time of its last write.
+    pub async fn keys(self) -> Result<Vec<(u128, SystemTime)>> {
+        let listed = self.archive.store.pages(&self.folder).try_concat().await?;
+        let key = |name: &str| u128::from_str_radix(name.rsplit('/').next()?, 16).ok();
+        Ok(listed.iter().filter_map(|it| Some((key(&it.name)?, it.modified))).collect())
     }
 
     pub async fn get(self, key: u128) -> Result<Option<Bytes>> {
         self.archive.store.get(&self.name(key)).await
     }
 
-    pub async fn put(self, key: u128, value: Bytes) -> Result<()> {
-        self.archive.check_present().await?;
-        self.archive.store.replace(&self.name(key), value).await
+    /// Replaces only a value whose SHA-256 is among those `seen`. Returns whether the store then has the new one.
+    pub async fn put(self, key: u128, value: Bytes, seen: &[Bytes]) -> Result<bool> {
+        let (store, name) = (&self.archive.store, self.name(key));
+        let ((), old) = tokio::try_join!(self.archive.check_present(), store.get(&name))?;
+        if let Some(unseen) = old.filter(|old| !seen.contains(&Sha256::digest(old).to_vec().into())) {
+            return Ok(unseen == value);
+        }
+        store.replace(&name, value).await.map(|()| true)
     }
 
     fn name(&self, key: u128) -> String {

@@ -1,30 +1,39 @@
-//! Clients' lockers, in all stores together. Each call gives `None` unless every store has answered.
+//! Clients' lockers, in the stores that answer. Each call gives those stores' answers, or `None` if there are none.
 
-use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use bytes::Bytes;
+use tollgate_archive::Answers;
 
 use crate::archiver::Archiver;
 
 impl Archiver {
-    pub async fn locker_keys(&self, locker: u128) -> Option<BTreeSet<u128>> {
+    pub async fn locker_keys(&self, locker: u128) -> Option<Answers<Vec<(u128, SystemTime)>>> {
         let archive = self.archive.clone();
-        let task = self.spawn(async move { archive.stores.on_all(|it| it.locker(locker).keys()).await });
-        Some(task.await.ok()?.ok()?.into_iter().flatten().collect())
-    }
-
-    pub async fn read_locker(&self, locker: u128, key: u128) -> Option<Vec<Option<Bytes>>> {
-        let archive = self.archive.clone();
-        self.spawn(async move { archive.stores.on_all(|it| it.locker(locker).get(key)).await })
+        self.spawn(async move { archive.stores.on_working(|it| it.locker(locker).keys()).await })
             .await
             .ok()?
-            .ok()
     }
 
-    pub async fn write_locker(&self, locker: u128, key: u128, value: Bytes) -> Option<()> {
+    pub async fn read_locker(&self, locker: u128, key: u128) -> Option<Answers<Option<Bytes>>> {
         let archive = self.archive.clone();
-        let write =
-            async move { archive.stores.on_all(|it| it.locker(locker).put(key, value.clone())).await };
-        self.spawn(write).await.ok()?.ok().map(drop)
+        self.spawn(async move { archive.stores.on_working(|it| it.locker(locker).get(key)).await })
+            .await
+            .ok()?
+    }
+
+    /// See [`tollgate_archive::Locker::put`].
+    pub async fn write_locker(
+        &self,
+        locker: u128,
+        key: u128,
+        value: Bytes,
+        seen: Vec<Bytes>,
+    ) -> Option<Answers<bool>> {
+        let archive = self.archive.clone();
+        let write = async move {
+            archive.stores.on_working(|it| it.locker(locker).put(key, value.clone(), &seen)).await
+        };
+        self.spawn(write).await.ok()?
     }
 }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
-use tollgate_api::{Caller, Denied, LockerCall, RecordRead, Replier, Reservation, Service, Watermark};
+use tollgate_api::{
+    Caller, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service, Watermark,
+};
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_archiver::{Archiver, find_record, locate_here, read_record};
 use tollgate_directory::{NodeRole, View};
@@ -168,7 +170,7 @@ impl Service for PublicService {
         &'a self,
         token: Option<&'a str>,
         call: LockerCall,
-    ) -> BoxFuture<'a, Option<Vec<bytes::Bytes>>> {
+    ) -> BoxFuture<'a, Option<LockerReply>> {
         Box::pin(async move {
             self.authenticate(token).ok().filter(|it| self.admit_look_up(*it))?;
             crate::lockers::answer(&self.archiver, token, call).await

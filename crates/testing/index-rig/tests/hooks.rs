@@ -124,9 +124,53 @@ async fn a_copy_wins_over_a_row_from_an_older_dump() {
         let hook = async || database.hooks(owner).await.unwrap().1.remove(0).0;
         let (_, rows) = disk.dump_hooks().unwrap();
         database.set_hook(&Hook { secret: vec![5; 32], ..hook().await }, 8, None).await.unwrap();
-        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+        let mut copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+        copy.values_mut().for_each(|it| it.is_first_hand = true);
         disk.run(&format!("DELETE FROM hooks; {rows}")).unwrap();
         assert!(database.merge_hooks(owner, &copy).await.unwrap() == copy);
         assert_eq!(hook().await.secret, [5; 32]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_of_release_1_0_0_brings_back_no_replaced_secret() {
+    for is_postgres in [false, true] {
+        let disk = Disk::empty(is_postgres).await.unwrap();
+        let (database, owner) = with_a_hook(&disk.location()).await;
+        let hook = async || database.hooks(owner).await.unwrap().1.remove(0).0;
+        let (_, rows) = disk.dump_hooks().unwrap();
+        database.set_hook(&Hook { secret: vec![5; 32], ..hook().await }, 8, None).await.unwrap();
+        // That release recorded no changes.
+        disk.run("DELETE FROM changes").unwrap();
+        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+        disk.run(&format!("DELETE FROM changes; DELETE FROM hooks; {rows}")).unwrap();
+        assert!(database.merge_hooks(owner, &copy).await.unwrap() == copy);
+        assert_eq!(hook().await.secret, [5; 32]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_was_only_taken_from_an_old_database_does_not_undo_a_dump() {
+    for (is_postgres, merges_midway) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (old, new) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
+        let ((database, owner), (lost, _)) =
+            (with_a_hook(&old.location()).await, with_a_hook(&new.location()).await);
+        let hooks =
+            async || Vec::from_iter(database.hooks(owner).await.unwrap().1.into_iter().map(|it| it.0));
+        let live = Hook { token_sha256: Some([5; 32]), ..hooks().await.remove(0) };
+        let gone = Hook { id: [9; 16], url: "http://gone.example".into(), ..live.clone() };
+        database.set_hook(&gone, 8, None).await.unwrap();
+        lost.set_hook(&live, 8, None).await.unwrap();
+
+        let mut copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+        old.run("DELETE FROM hooks").unwrap();
+        if merges_midway {
+            copy = database.merge_hooks(owner, &copy).await.unwrap();
+        }
+        old.run(&new.dump_hooks().unwrap().1).unwrap();
+        for _ in 0..2 {
+            copy = database.merge_hooks(owner, &copy).await.unwrap();
+            assert!(hooks().await == [live.clone()]);
+        }
     }
 }

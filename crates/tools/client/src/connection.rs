@@ -96,7 +96,12 @@ impl Connection {
         &self,
         request: v1::LockerRequest,
     ) -> Result<v1::LockerReply, ConnectionError> {
-        Ok(self.grpc.clone().use_locker(self.request(request)).await?.into_inner())
+        match self.grpc.clone().use_locker(self.request(request)).await {
+            Err(status) if status.code() == tonic::Code::Unimplemented => {
+                Err(ConnectionError::Denied("the node's release has no lockers".into()))
+            }
+            reply => Ok(reply?.into_inner()),
+        }
     }
 
     pub(crate) async fn reserve(

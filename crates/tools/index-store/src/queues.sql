@@ -18,7 +18,7 @@ CREATE TABLE refills (
 CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL, unordered_removals bigint NOT NULL);
 
 -- When each hook was last set or removed, by the index's clock. It orders this database's version and the archive's.
--- `hook` is null for a removal. The time does not count for a row that differs from it, as one from a backup may.
+-- `hook` is null for a removal. A row of `hooks` that differs from it has been edited since: see versions.rs.
 CREATE TABLE changes (id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, time bigint NOT NULL, hook {bytes});
 CREATE INDEX changes_by_owner ON changes (owner);
 

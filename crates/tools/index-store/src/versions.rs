@@ -2,6 +2,9 @@
 //!
 //! Of two versions of a hook, the one that was changed later wins. Only a recorded removal removes a hook, so a database or a
 //! copy that merely lacks one takes nothing away.
+//!
+//! An operator who loads a dump, or a process of 1.0.0, *edits* the table without recording a time. An edit counts as the
+//! next change after the recorded one. But a dump may be of any age, so an edit yields to a first-hand copy of that change.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,10 +25,31 @@ pub type HookVersions = BTreeMap<HookId, HookVersion>;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HookVersion {
-    /// Zero for a hook of version 1.0.0, or from a backup.
+    /// Just above zero for a hook of version 1.0.0, or from a backup.
     changed_us: u64,
+    /// The request that made the change has copied it too. Otherwise it was found in a database, which may have been old.
+    pub is_first_hand: bool,
     /// With the time after which it is sent payments. `None` if it was removed.
     hook: Option<(Hook, u64)>,
+}
+
+/// A hook as the database has it, with the time of its last recorded change.
+struct OwnVersion {
+    version: HookVersion,
+    is_edited: bool,
+}
+
+impl OwnVersion {
+    fn yields_to(&self, copy: &HookVersion) -> bool {
+        (copy.changed_us, copy.is_first_hand && self.is_edited) > (self.version.changed_us, false)
+    }
+}
+
+/// The latest version of each hook. Of equals, the last one wins.
+pub fn newest_versions<'a>(copies: impl IntoIterator<Item = &'a HookVersions>) -> HookVersions {
+    let mut all = Vec::from_iter(copies.into_iter().flat_map(HookVersions::clone));
+    all.sort_by_key(|(_, it)| (it.changed_us, it.is_first_hand));
+    all.into_iter().collect()
 }
 
 impl Database {
@@ -39,24 +63,28 @@ impl Database {
 
     /// Takes over what is newer in the copy, and returns what the copy should be.
     pub async fn merge_hooks(&self, owner: PublicKey, copy: &HookVersions) -> Result<HookVersions> {
-        let newer = |own: &HookVersions| {
-            Vec::from_iter(
-                copy.iter().filter(|(id, it)| own.get(*id).is_none_or(|own| own.changed_us < it.changed_us)),
-            )
+        let newer = |own: &BTreeMap<HookId, OwnVersion>| {
+            Vec::from_iter(copy.iter().filter(|(id, it)| own.get(*id).is_none_or(|own| own.yields_to(it))))
         };
         let (mut look, _) = self.begin(Access::Read).await?;
         let mut own = versions(&mut look, owner).await?;
         look.commit().await?;
-        if !newer(&own).is_empty() {
+        if !newer(&own).is_empty() || own.values().any(|it| it.is_edited) {
             let (mut transaction, _) =
                 self.begin(Access::Durable(partition_key(&owner) % self.partitions())).await?;
             for (id, version) in newer(&versions(&mut transaction, owner).await?) {
                 adopt(&mut transaction, owner, *id, version).await?;
             }
+            for (id, own) in versions(&mut transaction, owner).await? {
+                if own.is_edited {
+                    record(&mut transaction, owner, id, own.version.changed_us + 1).await?;
+                }
+            }
             own = versions(&mut transaction, owner).await?;
             transaction.commit().await?;
         }
-        let mut merged = Vec::from_iter(HookVersions::from_iter(copy.clone().into_iter().chain(own)));
+        let own = own.into_iter().map(|(id, it)| (id, it.version)).collect();
+        let mut merged = Vec::from_iter(newest_versions([copy, &own]));
         merged.sort_by_key(|(_, it)| Reverse((it.hook.is_some(), it.changed_us)));
         Ok(merged.into_iter().take(KEPT_CHANGES as usize).collect())
     }
@@ -84,15 +112,19 @@ async fn record(transaction: &mut Transaction<'_>, owner: PublicKey, id: HookId,
     transaction.run(sql, row![&id[..], &owner.0[..], time_us]).await.map(drop)
 }
 
-async fn versions(transaction: &mut Transaction<'_>, owner: PublicKey) -> Result<HookVersions> {
-    let sql = "SELECT id, (SELECT time FROM changes WHERE changes.id = hooks.id AND changes.hook = hooks.hook), hook, since
-        FROM hooks WHERE owner = $1
-        UNION ALL SELECT id, time, NULL, 0 FROM changes
-        WHERE owner = $1 AND hook IS NULL AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
-    let mut versions = HookVersions::new();
+async fn versions(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+) -> Result<BTreeMap<HookId, OwnVersion>> {
+    let sql = "SELECT hooks.id, time, hooks.hook, since, changes.hook FROM hooks LEFT JOIN changes ON changes.id = hooks.id
+        WHERE hooks.owner = $1
+        UNION ALL SELECT id, time, NULL, 0, hook FROM changes
+        WHERE owner = $1 AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
+    let mut versions = BTreeMap::new();
     for row in transaction.run(sql, row![&owner.0[..]]).await? {
         let hook = if row[2] == Value::Null { None } else { Some((row[2].decode()?, row[3].number())) };
-        versions.insert(row[0].decode()?, HookVersion { changed_us: row[1].number(), hook });
+        let version = HookVersion { changed_us: row[1].number(), is_first_hand: false, hook };
+        versions.insert(row[0].decode()?, OwnVersion { version, is_edited: row[2] != row[4] });
     }
     Ok(versions)
 }

@@ -76,7 +76,7 @@ pub async fn run(
         databases,
         first_looks: vec![OnceCell::new(); locations.len()],
         readers,
-        copies: Copies::new(client.clone(), endpoints[0].token()),
+        copies: Copies::new(client.clone(), endpoints[0].token(), locations.len()),
         endpoints,
         clock: Clock::new(client.clone()),
         client,
@@ -97,8 +97,8 @@ pub async fn run(
             tasks.spawn(webhooks::run(index.clone(), database));
             tasks.spawn(webhooks::watch(index.clone(), database));
         }
+        tasks.spawn(webhooks::patrol::run(index.clone()));
     }
-    tasks.spawn(webhooks::copies::run(index.clone()));
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Reading and settling compute for milliseconds at a time, during which their runtime may not look at its sockets.
     let requests = runtime::Builder::new_multi_thread().thread_name("requests").enable_all().build()?;

@@ -109,7 +109,7 @@ async fn session(index: &Arc<Index>, reader: u32, company: Company<'_>) -> Resul
     let mut members =
         together(numbers.iter().map(|&it| (it, join(index.clone(), it, reader))).collect(), JOIN_LAG).await?;
     // A database that has come back old or empty ends its session.
-    index.copies.doubt();
+    numbers.iter().for_each(|it| index.copies.doubt(*it));
     let (epoch, foremost_us) =
         members.iter().map(|it| (it.epoch, complete_time(&it.cursor))).max().unwrap_or_default();
     if let Company::Common(_, common_us) = company {

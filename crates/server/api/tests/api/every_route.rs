@@ -82,8 +82,10 @@ impl Service for OnePayment {
         &'a self,
         _: Option<&'a str>,
         _: tollgate_api::LockerCall,
-    ) -> BoxFuture<'a, Option<Vec<Bytes>>> {
-        Box::pin(async { Some(vec![PAYEE.0.to_vec().into()]) })
+    ) -> BoxFuture<'a, Option<tollgate_api::LockerReply>> {
+        Box::pin(async {
+            Some(tollgate_api::LockerReply { items: vec![PAYEE.0.to_vec().into()], is_partial: false })
+        })
     }
 
     fn reserve(&self, _: Caller, _: PaymentId, _: [u8; 32]) -> BoxFuture<'_, Option<v1::Reservation>> {

@@ -11,6 +11,7 @@
 mod repair;
 mod scrub;
 mod side_files;
+mod working;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ use tollgate_topology::NodeId;
 pub(crate) use self::repair::checked_file;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
+pub use self::working::Answers;
 pub use self::writes::Writer;
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result, SealedPart};
 

@@ -24,10 +24,11 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let settings = vec![("archive_interval_s".into(), "0.5".into())];
     let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
     let (receiver, alice) = (Receiver::start(Behaviour::Accept).await.unwrap(), cluster.alice.public());
-    // A file in the way keeps the archive from holding copies, which would hide a fault of the backup.
-    cluster.local.archive_dirs().iter().for_each(|store| fs::write(store.join("lockers"), "").unwrap());
-    let start =
-        |disk: &Disk, flags: &[&str]| index_on(&cluster, 0, &[disk.location()], &[&LOOPBACK, flags].concat());
+    let start = |disk: &Disk, flags: &[&str]| {
+        // The archive's copies would hide a fault of the backup.
+        cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store.join("lockers")));
+        index_on(&cluster, 0, &[disk.location()], &[&LOOPBACK, flags].concat())
+    };
     let disk = Disk::empty(is_postgres).await.unwrap();
     start(&disk, &[]).api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
     let (table, rows) = disk.dump_hooks().unwrap();

@@ -2,6 +2,7 @@
 
 mod access;
 mod backups;
+mod copies;
 mod listener;
 mod moments;
 mod money;

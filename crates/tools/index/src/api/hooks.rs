@@ -16,8 +16,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
 use super::request::Query;
-use super::{Failures, Reply, database_failed, request};
-use crate::webhooks::copies::merge_owner;
+use super::{Failures, Reply, database_failed, request, unavailable};
+use crate::webhooks::copies::{Occasion, merge_owner};
 
 const MAX_HOOKS: usize = 8;
 const SECRET_PREFIX: &str = "whsec_";
@@ -85,7 +85,7 @@ pub(super) async fn set_webhook(
     let hash = Sha256::new_with_prefix(caller.owner.0).chain_update(url.as_str()).finalize();
     let id = *hash.first_chunk().expect("a hash is longer");
     let hook = Hook { id, owner: caller.owner, url: url.into(), secret, token_sha256: caller.token_sha256 };
-    merge_owner(&caller.api.index, caller.owner).await;
+    merge_with_copy(&caller, Occasion::BeforeChange).await?;
     // The body may have been held back until the token was revoked.
     caller.judge().await?;
     let Some(id) =
@@ -94,7 +94,7 @@ pub(super) async fn set_webhook(
         let why = format!("an owner has at most {MAX_HOOKS} webhooks");
         return Err(ApiError::new(StatusCode::CONFLICT, "too_many_webhooks", why));
     };
-    merge_owner(&caller.api.index, caller.owner).await;
+    merge_with_copy(&caller, Occasion::AfterChange(id)).await?;
     let secret = Some(format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(&hook.secret)));
     Ok(Json(Webhook { id: hex::encode(id), url: hook.url, secret, trouble: None }))
 }
@@ -104,7 +104,7 @@ pub(super) async fn set_webhook(
     responses((status = 200, body = Webhooks, description = "Without their secrets."), Failures))]
 pub(super) async fn get_webhooks(caller: Caller) -> Reply<Webhooks> {
     require_owner(&caller)?;
-    merge_owner(&caller.api.index, caller.owner).await;
+    merge_with_copy(&caller, Occasion::Reading).await?;
     caller.judge().await?;
     let (revision, hooks) = caller.database().hooks(caller.owner).await.map_err(database_failed)?;
     let show = |(hook, trouble): (Hook, _)| Webhook {
@@ -129,12 +129,22 @@ pub(super) async fn remove_webhook(
     let absent =
         || ApiError::new(StatusCode::NOT_FOUND, "no_such_webhook", "the owner has no webhook with this ID");
     let id = hex::FromHex::from_hex(&path["id"]).map_err(|_| absent())?;
-    merge_owner(&caller.api.index, caller.owner).await;
+    merge_with_copy(&caller, Occasion::BeforeChange).await?;
     caller.judge().await?;
     let was_there =
         caller.database().remove_hook(caller.owner, id, query.revision).await.map_err(change_failed)?;
-    merge_owner(&caller.api.index, caller.owner).await;
+    merge_with_copy(&caller, Occasion::AfterChange(id)).await?;
     was_there.then_some(StatusCode::NO_CONTENT).ok_or_else(absent)
+}
+
+async fn merge_with_copy(caller: &Caller, occasion: Occasion) -> Result<(), ApiError> {
+    merge_owner(&caller.api.index, caller.owner, occasion).await.map_err(|error| {
+        tracing::warn!("cannot merge an owner's webhooks with their copy: {error:#}");
+        unavailable(
+            "index_unavailable",
+            "the index cannot compare the webhooks in its database with their copy in the archive",
+        )
+    })
 }
 
 fn change_failed(error: anyhow::Error) -> ApiError {

@@ -1,108 +1,156 @@
 //! Keeping the databases' hooks and their [copies](super::locker) alike, since the feed cannot bring a hook back.
 //!
-//! One owner's are merged around each of its requests. All are merged whenever that has failed, and whenever a database may
-//! have gone back.
+//! An owner's are merged before each of its requests, and before anything is sent to it from a database that may have gone
+//! back. A change is confirmed only once a store has it. A [patrol](super::patrol) looks after the other owners.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::HashMap;
 
-use anyhow::{Context, Result};
-use futures::future::join_all;
-use futures::{StreamExt, stream};
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
-use tollgate_client::Client;
-use tollgate_index_store::{HookVersions, Layout};
+use anyhow::{Context, Result, bail};
+use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::time::{Instant, timeout};
+use tollgate_client::{Client, Error};
+use tollgate_index_store::{HookId, Layout, newest_versions};
 use tollgate_payment::PublicKey;
 
-use super::locker::{Key, Locker};
-use crate::Index;
+use super::locker::{Key, Locker, Reach};
 use crate::opening::within_time;
+use crate::{ASK_WITHIN, Index};
 
-/// A request waits no longer for the archive, so that hooks can be changed while that is down.
-const MERGE_WITHIN: Duration = Duration::from_secs(2);
-const OWNERS_AT_ONCE: usize = 4;
-const LEAST_PAUSE: Duration = Duration::from_secs(5);
-/// This mends copies that a store has lost, or that a late write has replaced.
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// More would take all of a node's turns from the requests.
+const SENDERS_AT_ONCE: usize = 4;
+const MOST_TRIES: usize = 8;
 
 pub(crate) struct Copies {
-    locker: Locker,
-    doubts: Notify,
+    pub(super) locker: Locker,
+    /// Has the patrol merge all owners.
+    pub(super) doubts: Notify,
+    /// By a key's first byte. Two merges for one owner could replace each other's copies.
+    turns: [Mutex<()>; 256],
+    senders: Semaphore,
+    /// One for each database.
+    merged: Vec<parking_lot::Mutex<Merged>>,
+}
+
+/// The owners that have been merged since their database was last doubted.
+struct Merged {
+    since: Instant,
+    /// When the first such merge ended.
+    owners: HashMap<PublicKey, Instant>,
+}
+
+impl Merged {
+    fn none() -> Self {
+        Self { since: Instant::now(), owners: HashMap::new() }
+    }
 }
 
 impl Copies {
-    pub fn new(client: Client, token: Option<&str>) -> Self {
-        Self { locker: Locker::new(client, token.unwrap_or_default()), doubts: Notify::new() }
+    pub fn new(client: Client, token: Option<&str>, databases: usize) -> Self {
+        Self {
+            locker: Locker::new(client, token.unwrap_or_default()),
+            doubts: Notify::new(),
+            turns: std::array::from_fn(|_| Mutex::default()),
+            senders: Semaphore::new(SENDERS_AT_ONCE),
+            merged: (0..databases).map(|_| Merged::none().into()).collect(),
+        }
     }
 
-    /// Has all owners' hooks merged soon.
-    pub fn doubt(&self) {
+    /// Call it when the database may have come back old or empty.
+    pub fn doubt(&self, database: usize) {
+        *self.merged[database].lock() = Merged::none();
         self.doubts.notify_one();
     }
-}
 
-pub(crate) async fn merge_owner(index: &Index, owner: PublicKey) {
-    let key = index.copies.locker.key_of(owner);
-    if !matches!(timeout(MERGE_WITHIN, merge(index, key, Some(owner), &[])).await, Ok(Ok(()))) {
-        index.copies.doubt();
+    /// Whether a hook that was read from the database after this time can be believed.
+    pub fn was_merged_by(&self, owner: PublicKey, time: Instant) -> bool {
+        self.merged_with(owner).owners.get(&owner).is_some_and(|ended| *ended <= time)
     }
-}
 
-pub(crate) async fn run(index: Arc<Index>) -> Result<()> {
-    let mut pause = LEAST_PAUSE;
-    loop {
-        _ = timeout(LONGEST_PAUSE, index.copies.doubts.notified()).await;
-        while let Err(error) = merge_all(&index).await {
-            tracing::warn!("the webhooks and their copies in the archive may differ: {error:#}");
-            sleep(LEAST_PAUSE).await;
-            _ = timeout(pause, index.copies.doubts.notified()).await;
-            pause = (2 * pause).min(LONGEST_PAUSE / 60);
-        }
-        pause = LEAST_PAUSE;
-        sleep(LEAST_PAUSE).await;
-    }
-}
-
-/// A database or an owner that fails holds up no other.
-async fn merge_all(index: &Index) -> Result<()> {
-    let (locker, mut outcome, mut unusable) = (&index.copies.locker, Ok(()), Vec::new());
-    let keys = locker.keys().await.context("cannot list the copies")?;
-    let mut owners = BTreeMap::from_iter(keys.into_iter().map(|key| (key, None)));
-    let lists = (0..index.databases.len()).map(|it| within_time(it, index.databases[it].owners_with_hooks()));
-    for (number, list) in join_all(lists).await.into_iter().enumerate() {
-        match list {
-            Ok(list) => owners.extend(list.into_iter().map(|owner| (locker.key_of(owner), Some(owner)))),
-            Err(error) => {
-                unusable.push(number);
-                outcome = Err(error);
-            }
+    fn note_merge(&self, owner: PublicKey, began: Instant) {
+        let mut merged = self.merged_with(owner);
+        if began >= merged.since {
+            merged.owners.entry(owner).or_insert_with(Instant::now);
         }
     }
-    let merges = stream::iter(owners).map(|(key, owner)| merge(index, key, owner, &unusable));
-    let mut merges = merges.buffer_unordered(OWNERS_AT_ONCE);
-    while let Some(merged) = merges.next().await {
-        outcome = outcome.and(merged);
+
+    fn merged_with(&self, owner: PublicKey) -> parking_lot::MutexGuard<'_, Merged> {
+        self.merged[Layout::database_of(&owner, self.merged.len())].lock()
     }
-    outcome
+}
+
+/// Why an owner's hooks are merged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// This leaves any writing to the patrol, so a full store stops no delivery.
+    Reading,
+    Patrol,
+    /// This always writes, so that a store which only reads stops the change before it is made.
+    BeforeChange,
+    AfterChange(HookId),
+}
+
+/// Fails unless some store has served it, or the nodes give this index no locker.
+pub(crate) async fn merge_owner(index: &Index, owner: PublicKey, occasion: Occasion) -> Result<()> {
+    let began = Instant::now();
+    let merge = merge(index, index.copies.locker.key_of(owner), Some(owner), &[], occasion);
+    let Err(error) = timeout(ASK_WITHIN, merge).await.context("no store has answered in time").flatten()
+    else {
+        return Ok(());
+    };
+    if matches!(occasion, Occasion::AfterChange(_)) {
+        index.copies.doubts.notify_one();
+    }
+    if !matches!(error.downcast_ref(), Some(Error::Denied(_))) {
+        return Err(error);
+    }
+    index.copies.note_merge(owner, began);
+    Ok(())
+}
+
+pub(super) async fn merge_for_sender(index: &Index, owner: PublicKey) -> Result<()> {
+    let _turn = timeout(ASK_WITHIN, index.copies.senders.acquire()).await??;
+    if index.copies.was_merged_by(owner, Instant::now()) {
+        return Ok(());
+    }
+    merge_owner(index, owner, Occasion::Reading).await
 }
 
 /// Passes over the owners of the `unusable` databases.
-async fn merge(index: &Index, key: Key, owner: Option<PublicKey>, unusable: &[usize]) -> Result<()> {
-    let copies = index.copies.locker.get(key).await?;
-    let Some(owner) = owner.or(copies.iter().flatten().next().map(|it| it.0)) else { return Ok(()) };
-    let (number, none) = (Layout::database_of(&owner, index.databases.len()), HookVersions::new());
-    if unusable.contains(&number) {
-        return Ok(());
+pub(super) async fn merge(
+    index: &Index,
+    key: Key,
+    owner: Option<PublicKey>,
+    unusable: &[usize],
+    occasion: Occasion,
+) -> Result<Reach> {
+    let (locker, _turn) = (&index.copies.locker, index.copies.turns[usize::from(key[0])].lock().await);
+    for _ in 0..MOST_TRIES {
+        let (began, stored) = (Instant::now(), locker.get(key).await?);
+        let Some(owner) = owner.or(stored.copies.iter().flatten().next().map(|it| it.0)) else {
+            return Ok(stored.reach);
+        };
+        let number = Layout::database_of(&owner, index.databases.len());
+        if unusable.contains(&number) {
+            return Ok(stored.reach);
+        }
+        let newest = newest_versions(stored.copies.iter().flatten().map(|it| &it.1));
+        let mut merged =
+            (owner, within_time(number, index.databases[number].merge_hooks(owner, &newest)).await?);
+        index.copies.note_merge(owner, began);
+        if let Occasion::AfterChange(id) = occasion {
+            merged.1.entry(id).and_modify(|it| it.is_first_hand = true);
+        }
+        let is_stored = merged.1.is_empty() || stored.copies.iter().all(|it| it.as_ref() == Some(&merged));
+        if is_stored && occasion != Occasion::BeforeChange {
+            return Ok(stored.reach);
+        }
+        if occasion == Occasion::Reading {
+            index.copies.doubts.notify_one();
+            return Ok(stored.reach);
+        }
+        if let Some(reach) = locker.put(&merged, stored).await? {
+            return Ok(reach);
+        }
     }
-    let mut merged = (owner, HookVersions::new());
-    for copy in &copies {
-        let versions = copy.as_ref().map_or(&none, |it| &it.1);
-        merged.1 = within_time(number, index.databases[number].merge_hooks(owner, versions)).await?;
-    }
-    if !merged.1.is_empty() && copies.iter().any(|it| it.as_ref() != Some(&merged)) {
-        index.copies.locker.put(&merged).await?;
-    }
-    Ok(())
+    bail!("other processes keep replacing a copy")
 }

@@ -7,6 +7,7 @@ pub(crate) mod copies;
 mod guard;
 mod locker;
 mod message;
+pub(crate) mod patrol;
 mod retries;
 mod share;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use reqwest::{Client, StatusCode, Url};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_index_store::{Delivery, Outcome, Round};
 use tollgate_proto::v1::access::Level;
 
@@ -68,7 +69,7 @@ async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut
         ended.extend(share.take_ended()?);
     }
     database.end_rounds(ended).await?;
-    let mut put_off = Vec::new();
+    let (mut put_off, leased) = (Vec::new(), Instant::now());
     for share in shares {
         let most = (share.room() as u32, share.deliveries);
         for round in database.lease(share.is_failing, most, now_us(), now_us() + LEASE_US).await? {
@@ -79,7 +80,7 @@ async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut
             };
             let (index, client) = (index.clone(), client.clone());
             share.rounds.spawn(async move {
-                let (outcome, _seat) = (send_round(&index, &client, &round).await, seat);
+                let (outcome, _seat) = (send_round(&index, &client, &round, leased).await, seat);
                 (round, outcome)
             });
         }
@@ -87,9 +88,20 @@ async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut
     database.end_rounds(put_off).await
 }
 
-async fn send_round(index: &Index, client: &Client, round: &Round) -> Outcome {
+async fn send_round(index: &Index, client: &Client, round: &Round, leased: Instant) -> Outcome {
     if round.deliveries.is_empty() {
         return retries::after_sending(round, Vec::new(), now_us());
+    }
+    if !index.copies.was_merged_by(round.hook.owner, leased) {
+        // The merge may change the hook, so that must be leased again.
+        return match copies::merge_for_sender(index, round.hook.owner).await {
+            Ok(()) => retries::put_off(round, now_us()),
+            Err(_) => retries::without_sending(
+                round,
+                "the index has yet to read this webhook's copy in the archive".into(),
+                now_us(),
+            ),
+        };
     }
     let url = match destination(index, round).await {
         Ok(url) => url,
