@@ -4,11 +4,11 @@
 //! may cost only about half as much as serving it, and the rest of its backlog waits in its own socket.
 //!
 //! This is a last resort, since requests grow stale there. A client that waits for its answers is slowed much earlier, by
-//! [the pace of its refusals](crate::RefusalPace). A stream that overload holds back for long is ended, which drops its backlog.
+//! [the pace of its refusals](crate::RefusalPace).
 
 use std::time::Duration;
 
-use tollgate_payment::{ClientResponse, RetryReason};
+use tollgate_payment::ClientResponse;
 
 use crate::refusal_pace::is_for_excess;
 
@@ -22,8 +22,6 @@ const TRICKLE_EVERY: Duration = Duration::from_millis(2);
 /// Enough to go on reading a flood while a slow sync holds its answers up.
 const MAX_CREDIT: i64 = 8192;
 const LIMITED_FOR: Duration = Duration::from_secs(1);
-/// A stream is ended when it has been held back for this long. By then a client that resends on a timer has replaced what lies unread.
-const LONGEST_HOLD: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Intake {
@@ -31,10 +29,6 @@ pub struct Intake {
     credit: i64,
     trickled_at: Duration,
     limited_until: Duration,
-    /// A stream that is only over its rate limit wastes nothing but its own share, so it is never ended.
-    overloaded_until: Duration,
-    /// When overload first and last held the stream back, with no long break between.
-    hold: Option<(Duration, Duration)>,
 }
 
 impl Intake {
@@ -47,12 +41,7 @@ impl Intake {
         }
         for answer in answers {
             match (answer.retry().map(|retry| retry.reason), answer) {
-                (Some(reason), _) if is_for_excess(reason) => {
-                    self.limited_until = now + LIMITED_FOR;
-                    if reason == RetryReason::Overloaded {
-                        self.overloaded_until = self.limited_until;
-                    }
-                }
+                (Some(reason), _) if is_for_excess(reason) => self.limited_until = now + LIMITED_FOR,
                 (_, ClientResponse::Submit(_)) => self.credit += READ_PER_PAYMENT,
                 _ => self.credit += READ_PER_LOOK_UP,
             }
@@ -68,15 +57,6 @@ impl Intake {
         let trickle = now.saturating_sub(self.trickled_at).div_duration_f32(TRICKLE_EVERY) as u32;
         self.trickled_at += trickle * TRICKLE_EVERY;
         self.credit = MAX_CREDIT.min(self.credit + i64::from(trickle));
-        self.hold.take_if(|(_, last)| now >= *last + LIMITED_FOR);
-        if self.credit <= 0 && now < self.overloaded_until {
-            self.hold.get_or_insert((now, now)).1 = now;
-        }
         self.credit > 0 || now >= self.limited_until
-    }
-
-    /// Whether the stream should be ended, since what it has sent grows stale faster than it is read.
-    pub fn is_overrun(&self) -> bool {
-        self.hold.is_some_and(|(first, last)| last >= first + LONGEST_HOLD)
     }
 }

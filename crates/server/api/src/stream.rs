@@ -23,8 +23,6 @@ use crate::quota::{Quota, Share, keep_with};
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
-const OVERRUN: &str =
-    "this node is overloaded, and the stream sends faster than it is read; open another, and send less";
 
 /// What a stream is given when it opens.
 pub(crate) struct StreamSetup {
@@ -94,9 +92,6 @@ impl StreamSetup {
 impl RequestStream {
     async fn next_answers(&mut self) -> Result<Option<v1::Answers>, Status> {
         loop {
-            if self.intake.is_overrun() {
-                self.ending.get_or_insert_with(|| Err(Status::unavailable(OVERRUN)));
-            }
             if self.ending.is_some() {
                 self.refusals.hurry();
             }

@@ -373,39 +373,6 @@ async fn refusals_that_have_to_wait_all_arrive_though_nothing_is_served() {
 }
 
 #[tokio::test]
-async fn a_stream_that_overload_holds_back_for_long_ends_with_all_that_was_read_answered() {
-    let overloaded = ClientResponse::Submit(Verdict::Retry(Retry::new(RetryReason::Overloaded, 100)));
-    let mut api = TestServer::with_limits(Limits::default()).await;
-    let (requests, mut answers) = api.stream().await;
-    let (mut read, mut heard) = (0, 0);
-    let flood = async {
-        while requests.send((0..50).map(|tag| submission(tag, 10))).await.is_ok() {}
-        std::future::pending().await
-    };
-    let refuse = async {
-        while let Some((asked, replier)) = api.asked.recv().await {
-            read += asked.len();
-            replier.send(asked.iter().map(|&(tag, _)| (tag, overloaded)).collect());
-        }
-    };
-    let listen = async {
-        loop {
-            match answers.next().await {
-                Ok(batch) => heard += batch.len(),
-                Err(status) => return status,
-            }
-        }
-    };
-    let status = tokio::select! {
-        status = tokio::time::timeout(Duration::from_secs(60), listen) => status.expect("the stream ends"),
-        () = flood => unreachable!("it never ends"),
-        () = refuse => panic!("the server has stopped"),
-    };
-    assert!(status.to_string().contains("faster than it is read"), "{status}");
-    assert_eq!(heard, read);
-}
-
-#[tokio::test]
 async fn look_ups_wait_while_all_of_a_clients_streams_together_have_too_many() {
     let mut api = TestServer::with_limits(Limits { look_ups: 8, ..Limits::default() }).await;
     let status = |tag| (tag, ClientRequest::Status(ID));
