@@ -17,6 +17,8 @@ const LEAST_CONNECTIONS: u64 = 32;
 const OTHER_THREADS: usize = 16;
 /// The memory for unanswered requests, in units of `tollgate_flow::cost`: about 25,000 payments for each core.
 const ROOM_PER_CORE: u64 = 16 << 20;
+/// All the Claims of two payments of the widest kind.
+const LEAST_PARKING_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy)]
 pub struct MemoryLimit(Option<ByteSize>);
@@ -61,6 +63,13 @@ pub fn admission_room(cores: usize, memory: MemoryLimit) -> u64 {
     (ROOM_PER_CORE * cores as u64).min(share).max(2 * ROOM_PER_CORE)
 }
 
+/// The bytes of writes that one shard may keep parked, `at_most`. With its validator's call, its copies and its refusal, such a write
+/// holds about ten times what the shard counts, and a node leads several shards.
+pub fn parking_room(at_most: usize, memory: MemoryLimit) -> usize {
+    let share = Some(memory.bytes() as usize / 256).filter(|&bytes| bytes > 0).unwrap_or(usize::MAX);
+    share.max(LEAST_PARKING_BYTES).min(at_most)
+}
+
 /// Gives the public port's present limits, from the number of its connections.
 pub fn of_clients(config: &NodeConfig) -> impl Fn(usize) -> Limits + use<> {
     let (memory, is_secure) = (MemoryLimit::of(config), config.secure);
@@ -97,6 +106,15 @@ mod tests {
     fn clients_give_way_as_the_node_needs_more_files_itself() {
         let beside = |own: u64, open: u64| connections(1024, 1024 - own - open, open);
         assert_eq!([beside(60, 0), beside(60, 384), beside(500, 384), beside(900, 100)], [384, 384, 268, 32]);
+    }
+
+    #[test]
+    fn a_shard_parks_less_on_a_small_node() {
+        let rooms = [1, 512, 1024].map(|mib| {
+            let config = NodeConfig { memory_limit: Some(ByteSize::mib(mib)), ..NodeConfig::default() };
+            config.lane_tuning(&config.threads(4)).ledger.max_parked_bytes
+        });
+        assert_eq!(rooms, [2 << 20, 2 << 20, 4 << 20]);
     }
 
     #[test]
