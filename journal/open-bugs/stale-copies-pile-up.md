@@ -50,6 +50,13 @@ a restarted node that had logged `ready` was not seen to be ready for a minute, 
 - The public port's thread hardly ran, while its sockets were full. We blamed its lower priority, but [it was losing its turn at a lock](../fixed-bugs/starved-public-port.md). With that fixed, the backlog is gone by the end of the load, and the audit is answered.
 - The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. [Two of the three checks now have their own pace](../fixed-bugs/archive-checks-follow-uploads.md), which saves about 30% of that time.
 
+## Ending the stream, in the server
+
+The commit "Try ending a stream that overload has held back for 4 s" builds that, and the next takes it out. It spares streams that are only over their rate limit. The checker's `overload` kept every promise with it, as it does without.
+
+But a node cannot tell a client that resends on a timer from one that merely has much to send. A tester's client waited for every answer before it sent again, and its streams were ended too: 19,712 to 444,160 requests failed with `UNAVAILABLE` in each of four runs.
+The protocol tells such a client only that it is read slowly. The floods of our own scenarios do not reconnect either, so they could have ended early.
+
 ## Changed tests
 
 The clients in `flow/tests/model.rs` now hear their refusals through the pace, as on a real stream. `a_flood_that_is_held_back_still_gives_way_to_a_client_that_needs_most_of_the_node` checks that the flood is

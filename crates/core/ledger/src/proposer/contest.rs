@@ -439,9 +439,14 @@ impl Proposer {
 
     /// The longest time for which some coin has had requests waiting, however often it has changed hands.
     pub fn longest_wait(&mut self, now: Now) -> Duration {
+        // Cautious dry runs wait for an uncontested coin only while their own payment has it, or a write is about to take it.
+        let is_wanted = |coin: &CoinId| {
+            self.contests.has(coin) || !self.parking.waiting_for(Awaited::Coin(*coin)).all(is_cautious)
+        };
+        let wanted = Vec::from_iter(self.parking.coins().filter(is_wanted));
         let (waits, mut longest) = (&mut self.contests.waits, Duration::ZERO);
         waits.retain(|_, (_, last)| now <= *last + LONGEST_GAP);
-        for coin in self.parking.coins() {
+        for coin in wanted {
             let (first, last) = waits.entry(coin).or_insert((now, now));
             (*last, longest) = (now, longest.max(now - *first));
         }

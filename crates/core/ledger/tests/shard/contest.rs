@@ -434,3 +434,19 @@ fn a_resent_claim_does_not_take_the_coin_again_behind_its_own_release() {
     leader.round();
     assert_eq!(leader.shard.state().claims().count(), 0);
 }
+
+/// A payment whose parent never comes is resent without end, and each cautious copy waits for the one before.
+#[test]
+fn cautious_copies_of_a_lone_payment_are_not_reported_as_a_contest() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    leader.shard.set_write_time(Duration::from_secs(1));
+    for time_us in 10..50 {
+        assert!(is_claimed(leader.call(claim(&payment, time_us))));
+        let cautious = Waiting { empty_handed: true, is_slowed: true, ..Waiting::default() };
+        leader.send_with(dry_run(&payment, 100 + time_us), cautious);
+        leader.wait(100);
+        leader.call(release(payment.input(0), time_us));
+    }
+    assert!(leader.shard.stats().longest_claim < Duration::from_secs(1));
+}
