@@ -66,6 +66,7 @@
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
 - [A dump of `hooks` deadlocked with the running index, and was dropped whole](dump-deadlocked-with-the-index.md)
+- [Payments that waited for their parents took a node past its memory limit](early-children-fill-memory.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)

@@ -16,4 +16,4 @@ Each shard could park 48 MiB of writes, however small its node. A parked Claim a
 
 A shard parks at most a 256th of its node's memory, as the node finds it at its start. Evicting a write ends its attempt, which frees the validator's memory too.
 
-The tester's script took a node to 609 MiB without the fix. With it the most was 229, and all of the other token's purchases were accepted. The bound is for each shard, and we have not tried a small node that leads dozens.
+The tester's script took a node to 609 MiB without the fix. With it the most was 229, or 280 if all went to one node, and all of the other token's purchases were accepted. The bound is for each shard, and we have not tried a small node that leads dozens.

@@ -94,3 +94,16 @@ Over 1,000 seeds of the test that had failed, the longest contest has a median o
 
 Over 100 seeds of the rings, 29 of 84,615 lone payments are still late, by up to 0.1 s, and 19 of 5,453 rings, by up to 1.5 s. With syncs of 300 ms, a run of 16 seeds found one of 10.3 s.
 A payment whose validator dies with a leader needs the election and four writes: an Abort, a Release, a Claim and the Commit. At 400 ms those alone are 9.2 s. Only a copy that took over the dead attempt's ticket could need fewer, and that changes the protocol.
+
+### On real processes
+
+The fix at first made nodes report contests of 24 s in `slow-250`. By our reading, the cautious copies of a resent orphan now waited for each other, and each wait counted. Those waits no longer do, unless the coin is contested:
+see `cautious_copies_of_a_lone_payment_are_not_reported_as_a_contest`. Each cell is one run of the outside checker, with the longest refusal of a valid spend, contest and claim, in seconds.
+
+| | `slow-250` | `slow-400` |
+| --- | --- | --- |
+| 5606fa68 | 7.3, 7.9, 5.1 | not run |
+| the fix, on crowded cores | 6.7, 23.9, 4.9 | 10.5, 26.3, 6.8 |
+| and that count mended | 6.8, 7.8, 4.9 | 10.4, 11.6, 6.9 |
+
+So `slow-250` keeps every promise, as it did before, and **`slow-400` still breaks P10.**
