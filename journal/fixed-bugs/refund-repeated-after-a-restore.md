@@ -3,7 +3,7 @@
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `no_copy_makes_a_refund_again_while_a_lost_one_can_return` and `a_refund_that_is_lost_for_good_is_made_again`.
-- **Cost:** After a restore that may have lost payments, `wallet refund` refuses until they have all expired. That is usually five minutes after the disaster, and at most the longest lifetime of a payment after the restore.
+- **Cost:** After a restore that may have lost payments, `wallet refund` refuses until they have all expired. That was usually five minutes, and is [now an hour more](refund-in-doubt-across-a-restore.md).
 
 ## How it showed
 

@@ -79,7 +79,11 @@ impl Service for PublicService {
     }
 
     fn last_lost_expiry(&self) -> Expiry {
-        self.last_lost_expiry
+        // A payment that was still in doubt is in no hole, and may have been signed after all that are.
+        match self.last_lost_expiry {
+            Expiry(0) => Expiry(0),
+            Expiry(last) => Expiry(last.saturating_add(self.view.borrow().settings.max_lifetime_s)),
+        }
     }
 
     fn issuer(&self) -> PublicKey {

@@ -2,6 +2,7 @@
 
 mod imported;
 mod indexed;
+mod refunded;
 
 use std::fs;
 use std::time::Duration;

@@ -68,6 +68,9 @@ async fn a_refund_that_is_lost_for_good_is_made_again() {
     let lost: PaymentId = lost["id"].as_str().unwrap().parse().unwrap();
 
     let new = lose_the_disk(&mut old, &["shop", "bob"]).await;
+    assert!(
+        crate::commands::tollgate(&new, "configure max_lifetime_s=20").output().unwrap().status.success()
+    );
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &new, name });
     eventually("the refund", async || shop.command(&refund).output().unwrap().status.success().then_some(()))
         .await;

@@ -322,3 +322,15 @@ async fn a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_c
     fs::write(shop.record(), record.to_string()).unwrap();
     shop.refuses(&format!("receive {sale} --invoice a --deadline 90"), "by a call that was killed");
 }
+
+#[tokio::test]
+async fn a_coin_that_another_tills_receipt_has_spent_is_received() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
+    let ([gift, _], till) = (bob.pay(&shop.address("new"), 70), shop.copy("till", ""));
+    let [sale, _] = bob.pay(&shop.address("address --invoice a"), 30);
+    shop.run(&format!("receive {sale} --invoice a --deadline 90"));
+    known_bug("receipt-spends-an-unreceived-coin", "already spent", || {
+        _ = till.run(&format!("receive {gift} --deadline 90"))
+    });
+}

@@ -88,7 +88,7 @@ pub enum WalletError {
     )]
     Busy,
     #[error(
-        "a restore may have lost a copy's payment of that request or refund, which could yet be sent again; try again once the lost payments have expired, usually five minutes after they were made"
+        "a restore may have lost a copy's payment of that request or refund, which could yet be sent again; try again once the lost payments have expired, usually about an hour after the restore"
     )]
     JustRestored,
     #[error(

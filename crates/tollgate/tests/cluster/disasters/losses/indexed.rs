@@ -7,6 +7,8 @@ use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on, sqlite
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again() {
+    // A payment that the old cluster never saw may live this long.
+    let in_doubt = Expiry::after(Duration::from_secs(3599));
     let (server, receiver) =
         (Postgres::new(&[]).await.unwrap(), Receiver::start(Behaviour::Accept).await.unwrap());
     let folder = tempfile::tempdir().unwrap();
@@ -37,6 +39,7 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     eventually("word of the restore", told).await;
     let lost_until_us = number(&index.api.get(alice, "payments").await.unwrap()["lost_until_us"]);
     assert!(lost_until_us > i128::from(disaster.parent.id().expiry().0) * 1_000_000);
+    assert!(lost_until_us > i128::from(in_doubt.0) * 1_000_000);
 
     new.accept_all(&[disaster.parent.clone(), disaster.orphan.clone()]).await;
     assert_eq!(balance(&index, alice).await, 1120);
