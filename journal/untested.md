@@ -20,7 +20,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | fault | more |
 | --- | --- |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
-| No node repairs a damaged note, or the damaged `watermark` of a shard that is never idle. | `archive/src/mirrors/side_files.rs` |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After `upgrade --cancel` beside a dead node, the old release waits for a vouch. | [entry](decisions/checking-every-promise.md) |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |

@@ -19,6 +19,6 @@ It saves, in its own store, a cursor before which every write is confirmed. It l
 We had [rejected a cursor](../decisions/salvage.md#choices) since an old one would leave the present unprotected while it catches up. So a second reader begins at the present, and takes over once the first has reached its beginning.
 Having the first catch up with the second instead would read everything twice, and a follower with less than twice the needed speed would never recover. The second reader also gives the ledger time for a first start.
 
-The spools may have passed a saved cursor. What they have trimmed is in every store of the archive, so while that is down, a node moves the follower to the front of its spool. [A split in between](../open-bugs/follower-needs-the-archive-to-begin.md) still stops it.
+The spools may have passed a saved cursor. What they have trimmed is in every store of the archive, so while that is down, a node moves the follower to the front of its spool. [A split in between](follower-stops-at-a-split.md) took a further fix.
 
 A reader at the present that met an outage of the archive gave up its search, and read the whole history once the archive was back. It now searches again.

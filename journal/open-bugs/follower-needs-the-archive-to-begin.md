@@ -1,15 +1,8 @@
-# A follower needs the archive for its first start, and to pass a split that it missed
+# In a restored cluster, a follower needs the archive for its first start
 
-- **Outcome:** Partly fixed.
-- **Test:** `a_follower_that_has_missed_a_split_needs_no_archive`, which is expected to fail.
+- **Outcome:** Partly fixed: [a missed split, and a ledger's first epoch](../fixed-bugs/follower-stops-at-a-split.md).
+- **Test:** `a_restored_clusters_first_follower_needs_no_archive`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** While every store of the archive is down, a follower cannot make its first start, or read a shard whose split it has missed. It raises its alarm. If every disk is lost meanwhile, so are those payments.
+- **Still open:** After a restore, or an upgrade from 657d967a, a follower cannot make its first start while every store of the archive is down. It raises its alarm. If every disk is lost meanwhile, so are those payments.
 
-## The cause
-
-This is what is left of [a larger bug](../fixed-bugs/follower-starts-by-the-clock.md), and its developer (a model) found it while fixing that.
-A place in the feed needs its shard's serial. Once the source has trimmed a split, only the archive says where the new stream begins.
-
-## What we tried
-
-A node moves the follower to the front of its own replica's spool. That fixed every restart with no split in between. The new shard may be on other nodes, whose answer `Trimmed` does not say where their spool begins. Adding that takes a new format.
+A new cursor goes through the ended epochs, which only the archive has. To begin in the present one, a node would have to keep its first shards' serials, and the feed would have to let a follower leave out whole epochs. We have not tried that.

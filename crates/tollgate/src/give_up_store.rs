@@ -10,6 +10,7 @@ use tollgate_admin::WitnessList;
 use tollgate_archive::{Archive, ArchiveLimits, Recent, Waiver, WitnessCopy};
 use tollgate_client::ConnectArgs;
 use tollgate_node::ArchiveLocation;
+use tollgate_topology::IdRange;
 use tollgate_witness_rules::Record;
 
 use crate::operate::connect;
@@ -103,7 +104,8 @@ async fn read_as_a_start_does(
         let copy = WitnessCopy::new(store.clone(), cluster.ledger, cluster.epoch, &witness.profile.name);
         copy.read::<Vec<Record>>().await?;
     }
-    let mut newest = Recent { archive, others: &[] }.payments_after(tollgate_process::wall_clock().0);
+    let mut newest =
+        Recent { archive, others: &[] }.payments_after(tollgate_process::wall_clock().0, &[IdRange::ALL]);
     while newest.try_next().await?.is_some() {}
     Ok(())
 }

@@ -41,7 +41,7 @@ impl<'a> Notebook<'a> {
     pub async fn write(&self, note: &Note) -> Result<()> {
         self.check_unchanged().await?;
         let bytes = encode_json(self.archive.ledger(), note);
-        let name = format!("{}/{}.json", self.folder("notes"), short_hash(&bytes));
+        let name = format!("{}/{}.json", folder(self.archive.epoch().number), short_hash(&bytes));
         self.archive.store.create(&name, bytes).await.map(drop)
     }
 
@@ -106,7 +106,7 @@ impl<'a> Notebook<'a> {
     }
 
     async fn read_notes(&self) -> Result<Notes> {
-        let (store, folder) = (&self.archive.store, self.folder("notes"));
+        let (store, folder) = (&self.archive.store, folder(self.archive.epoch().number));
         let read = async |stem: String| {
             let name = format!("{folder}/{stem}.json");
             let bytes = store.get(&name).await?.ok_or_else(|| Error::missing(&name))?;
@@ -126,10 +126,6 @@ impl<'a> Notebook<'a> {
     async fn stems(&self, folder: &str, ending: &str) -> Result<Vec<String>> {
         let files = self.archive.store.list_at_once(folder).await?;
         Ok(files.iter().filter_map(|name| Some(name.strip_suffix(ending)?.into())).collect())
-    }
-
-    fn folder(&self, name: &str) -> String {
-        format!("{}/{:06}/{name}", names::EPOCHS, self.archive.epoch().number)
     }
 
     /// An empty mount point would pass for a store without notes.
@@ -154,6 +150,10 @@ impl Archive {
         let (probes, of_commands) = (self.store.pages("probes").try_concat().await?, names::probe("test-"));
         Ok(probes.iter().filter(|it| !it.name.starts_with(&of_commands)).map(|it| it.modified).max())
     }
+}
+
+pub(crate) fn folder(epoch: u32) -> String {
+    format!("{}/notes", names::epoch_folder(epoch))
 }
 
 fn id_file(stamp: &str) -> String {

@@ -3,23 +3,34 @@
 //! It goes by listings and not by the hash chain, so neither a gap nor a split that is not archived hides what lies beyond. A
 //! listed file must be read soundly from some store, since a store that throttles its readers looks as if it were damaged.
 
-use futures::future::{TryFutureExt, ready, try_join_all};
+use futures::future::{TryFutureExt, join_all, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::sync::Semaphore;
 use tollgate_archive_rules::{Accepted, Record, names};
+use tollgate_topology::IdRange;
 
-use crate::{Archive, Error, OpenSegment, Result};
+use crate::{Archive, Error, OpenSegment, Result, reach::Reach, table};
 
-const STREAMS_AT_ONCE: usize = 16;
+/// A directory takes as many calls at once.
+const STREAMS_AT_ONCE: usize = 48;
+const HEADS_AT_ONCE: usize = 48;
 /// So many segments are read at once, or fewer if their files are larger than this together.
 const SEGMENTS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: u64 = 8 << 20;
-/// Beyond a stream's newest so many segments, only one in so many is dated. The others are simply read.
-const DATE_EVERY: usize = 8;
+/// How many of a stream's segments are dated together, before it is as many as may be.
+const FIRST_STRIDES: [usize; 2] = [2, 8];
 
 struct ListedSegment {
     start: u64,
     name: String,
     size_bytes: u64,
+}
+
+enum Relevance {
+    /// So is every segment before it, since timestamps ascend within a stream.
+    TooEarly,
+    Elsewhere,
+    Wanted,
 }
 
 #[derive(Clone, Copy)]
@@ -39,14 +50,9 @@ impl<'a> Recent<'a> {
             || self.soundly(|it| open(it, &name)).await?.is_some_and(|it| it.holds(position)))
     }
 
-    /// The payments of all streams whose timestamps are above `time`, a few segments' worth at a time, in no order.
-    pub fn payments_after(self, time: u64) -> BoxStream<'a, Result<Vec<Accepted>>> {
-        let streams = names::streams(self.archive.epoch().number);
-        let shards = async move { self.archive.store.numbered_folders(&streams, 16).await };
-        let names = shards.map_ok(move |shards| {
-            stream::iter(shards)
-                .flat_map_unordered(STREAMS_AT_ONCE, move |shard| self.segments_after(shard, time))
-        });
+    /// Payments whose timestamps are above `time`, a few segments' worth at a time, in no order. They include all that lie in one
+    /// of the `ranges`, or spend a coin there.
+    pub fn payments_after(self, time: u64, ranges: &'a [IdRange]) -> BoxStream<'a, Result<Vec<Accepted>>> {
         let read = move |names: Vec<String>| async move {
             let segments =
                 try_join_all(names.iter().map(|name| self.soundly(|it| it.read_segment(name)))).await?;
@@ -54,19 +60,46 @@ impl<'a> Recent<'a> {
             Ok(payments.filter(|it| it.timestamp > time).collect())
         };
         // The search ends before the reads begin. If it were paused for them, it would keep the store's calls that they wait for.
-        let names = names.try_flatten_stream().try_collect().map_ok(|all| stream::iter(batches(all)).map(Ok));
+        let names = self.search(time, ranges).map_ok(|all| stream::iter(batches(all)).map(Ok));
         names.try_flatten_stream().and_then(read).boxed()
     }
 
-    /// Timestamps ascend within a stream, so any segment that ends too early ends the search.
-    fn segments_after(self, shard: u32, time: u64) -> BoxStream<'a, Result<ListedSegment>> {
-        let dated = self.newest_first(shard).enumerate().then(move |(age, segment)| async move {
-            let (segment, is_dated) = (segment?, age < DATE_EVERY || age % DATE_EVERY == 0);
-            let is_early =
-                is_dated && self.soundly(|it| ends_by(it, &segment.name, time)).await? == Some(true);
-            Ok((is_early, segment))
-        });
-        dated.try_take_while(|(is_early, _)| ready(Ok(!is_early))).map_ok(|(_, segment)| segment).boxed()
+    async fn search(self, time: u64, ranges: &[IdRange]) -> Result<Vec<ListedSegment>> {
+        let (streams, heads) = (names::streams(self.archive.epoch().number), Semaphore::new(HEADS_AT_ONCE));
+        let shards = self.archive.store.numbered_folders(&streams, 16).await?;
+        let searches =
+            Vec::from_iter(shards.into_iter().map(|it| self.search_stream(it, time, ranges, &heads)));
+        stream::iter(searches).buffer_unordered(STREAMS_AT_ONCE).try_concat().await
+    }
+
+    async fn search_stream(
+        self,
+        shard: u32,
+        time: u64,
+        ranges: &[IdRange],
+        heads: &Semaphore,
+    ) -> Result<Vec<ListedSegment>> {
+        let (mut listed, mut strides, mut wanted) =
+            (self.newest_first(shard), FIRST_STRIDES.into_iter(), Vec::new());
+        let judge = |segment: ListedSegment| async move {
+            let _permit = heads.acquire().await;
+            (self.soundly(|it| relevance(it, &segment.name, time, ranges)).await, segment)
+        };
+        loop {
+            let stride = strides.next().unwrap_or(HEADS_AT_ONCE);
+            let segments: Vec<_> = listed.by_ref().take(stride).try_collect().await?;
+            let is_last = segments.len() < stride;
+            for (relevance, segment) in join_all(segments.into_iter().map(judge)).await {
+                match relevance? {
+                    Some(Relevance::TooEarly) => return Ok(wanted),
+                    Some(Relevance::Elsewhere) => {}
+                    Some(Relevance::Wanted) | None => wanted.push(segment),
+                }
+            }
+            if is_last {
+                return Ok(wanted);
+            }
+        }
     }
 
     /// A folder is listed only when its turn comes.
@@ -126,15 +159,37 @@ fn batches(segments: Vec<ListedSegment>) -> Vec<Vec<String>> {
     batches
 }
 
+async fn relevance(
+    archive: &Archive,
+    name: &str,
+    time: u64,
+    ranges: &[IdRange],
+) -> Result<Option<Relevance>> {
+    let Some((head, _)) = archive.read_head(name).await? else { return Ok(None) };
+    let index = table::decode_index::<Accepted>(name, archive.ledger(), &head)?;
+    // One that is damaged, or ends beyond the head, only costs a read of the rows.
+    let Ok(Some(Reach { latest, spent })) = index.reach(name, archive.ledger(), &head) else {
+        let is_early = ends_by(archive, &OpenSegment(index.into()), time).await?;
+        return Ok(Some(if is_early { Relevance::TooEarly } else { Relevance::Wanted }));
+    };
+    let is_asked = |range: &IdRange| ranges.iter().any(|it| it.overlaps(range));
+    Ok(Some(if latest <= time {
+        Relevance::TooEarly
+    } else if is_asked(&index.header.start.range) || spent.iter().any(is_asked) {
+        Relevance::Wanted
+    } else {
+        Relevance::Elsewhere
+    }))
+}
+
 /// Whether the segment has a last payment, at or below `time`. Its watermark may be lower than that payment's timestamp.
-async fn ends_by(archive: &Archive, name: &str, time: u64) -> Result<Option<bool>> {
-    let Some(segment) = open(archive, name).await? else { return Ok(None) };
+async fn ends_by(archive: &Archive, segment: &OpenSegment, time: u64) -> Result<bool> {
     if segment.header().earliest > time {
-        return Ok(Some(false));
+        return Ok(false);
     }
     let last = segment.header().end.position - 1 - u64::from(segment.header().split.is_some());
-    let (records, _) = archive.read_records(&segment, last, 0).await?;
-    Ok(Some(matches!(records.first(), Some(Record::Payment(it)) if it.timestamp <= time)))
+    let (records, _) = archive.read_records(segment, last, 0).await?;
+    Ok(matches!(records.first(), Some(Record::Payment(it)) if it.timestamp <= time))
 }
 
 async fn open(archive: &Archive, name: &str) -> Result<Option<OpenSegment>> {

@@ -13,6 +13,7 @@ use tollgate_payment::{Amount, PaymentId, PublicKey};
 
 use crate::exports::{CoinFileName, CoinRow};
 use crate::frame;
+use crate::reach::Reach;
 use crate::table::{GroupReader, GroupWriter, Key, Row};
 
 /// A row group is what one look-up reads. Smaller ones would enlarge the index and slow a scan.
@@ -110,6 +111,10 @@ impl Row for Accepted {
             signed: Bytes::copy_from_slice(signed[n].data()),
         };
         Ok((0..ids.len()).map(row).collect())
+    }
+
+    fn reach(rows: &[Self]) -> Option<Reach> {
+        Reach::of(rows)
     }
 
     fn find(group: &mut GroupReader, key: &Key) -> Result<Option<Self>> {

@@ -2,7 +2,7 @@
 //!
 //! Parquet's own checksums leave out the footer and the page headers, on which a ranged read relies. So each file
 //! starts with an index of ours, in a gap that Parquet readers never visit. The index says what the file is, and gives
-//! each row group's place, first key and checksum.
+//! each row group's place, first key and checksum. In a segment, a [`Reach`] may follow it, which 1.0.0 neither wrote nor reads.
 
 use std::{io::Write, ops::Range, sync::Arc};
 
@@ -28,10 +28,10 @@ use parquet::{
 use tollgate_durable::AlignedBytes;
 use tollgate_payment::LedgerId;
 
-use crate::{Error, Result, buffers::FileBuffer, frame};
+use crate::{Error, Result, buffers::FileBuffer, frame, reach::Reach};
 
 /// The index follows Parquet's magic number.
-pub(crate) const INDEX_OFFSET: usize = 4;
+const INDEX_OFFSET: usize = 4;
 /// More than a row group adds in page headers, the index and the footer.
 const GROUP_OVERHEAD_BYTES: usize = 1 << 10;
 /// Payments repeat owners, and their numbers have leading zeros. Other columns' keys are random.
@@ -56,6 +56,10 @@ pub(crate) trait Row: Sized {
     fn bytes(&self) -> usize;
     fn write(rows: &[Self], group: &mut GroupWriter) -> ParquetResult<()>;
     fn read(group: &mut GroupReader) -> ParquetResult<Vec<Self>>;
+
+    fn reach(_rows: &[Self]) -> Option<Reach> {
+        None
+    }
 
     fn find(group: &mut GroupReader, key: &Key) -> ParquetResult<Option<Self>> {
         Ok(Self::read(group)?.into_iter().find(|row| row.key() == *key))
@@ -86,6 +90,18 @@ pub(crate) struct Group {
 }
 
 impl<H> Index<H> {
+    /// Where the first row group begins, if there is one.
+    pub fn rows_offset(&self) -> Option<u64> {
+        self.groups.first().map(|group| group.offset)
+    }
+
+    /// Decodes what lies between this index and the rows, given the file at least that far.
+    pub fn reach(&self, name: &str, ledger: LedgerId, head: &[u8]) -> Result<Option<Reach>> {
+        let end = index_end(head);
+        let has_one = self.rows_offset() > Some(end as u64);
+        has_one.then(|| frame::decode(name, ledger, head.get(end..).unwrap_or_default())).transpose()
+    }
+
     /// The only row group that can have `key`.
     pub fn group_for(&self, key: &Key) -> Option<&Group> {
         self.groups[..self.groups.partition_point(|group| group.first_key <= *key)].last()
@@ -162,6 +178,7 @@ pub(crate) fn encode<R: Row>(ledger: LedgerId, header: R::Header, rows: &[R]) ->
 
 fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> ParquetResult<Bytes> {
     let mut index = Index { header, groups: Vec::new(), footer_offset: 0, footer_checksum: 0 };
+    let reach = R::reach(rows).map(|it| frame::encode(ledger, &it)).unwrap_or_default();
     let mut parts = Vec::new();
     while let Some(first) = rows.first() {
         let part = rows.split_off(..R::group_length(rows)).expect("a group is no longer than the rows");
@@ -172,11 +189,13 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
 
     // A buffer that grew as it filled would be copied, and touch three times as much fresh memory.
     let row_bytes: usize = parts.iter().copied().flatten().map(R::bytes).sum();
-    let mut buffer = FileBuffer::with_capacity(row_bytes + (parts.len() + 1) * GROUP_OVERHEAD_BYTES);
+    let mut buffer =
+        FileBuffer::with_capacity(reach.len() + row_bytes + (parts.len() + 1) * GROUP_OVERHEAD_BYTES);
     let file = &mut buffer.0;
     let mut writer = SerializedFileWriter::new(&mut *file, R::schema().root_schema_ptr(), properties())?;
     // The index has its final length already, and is filled in below.
     writer.write_all(&frame::encode_as(R::VERSION, ledger, &index))?;
+    writer.write_all(&reach)?;
     for (part, group) in parts.into_iter().zip(&mut index.groups) {
         group.offset = writer.bytes_written() as u64;
         let mut columns = GroupWriter { schema: R::schema(), writer: writer.next_row_group()?, column: 0 };
@@ -212,6 +231,11 @@ fn properties() -> Arc<WriterProperties> {
     Arc::new(builder.build())
 }
 
+/// Where the index ends, by the first bytes of a file, which are not yet checked.
+pub(crate) fn index_end(head: &[u8]) -> usize {
+    INDEX_OFFSET + head.get(INDEX_OFFSET..).and_then(frame::length).unwrap_or(0)
+}
+
 /// Reads the index from the first bytes of the file `name`.
 pub(crate) fn decode_index<R: Row>(name: &str, ledger: LedgerId, head: &[u8]) -> Result<Index<R::Header>> {
     let framed = head.strip_prefix(b"PAR1").ok_or_else(|| Error::damaged(name, "it is not Parquet"))?;
@@ -229,6 +253,7 @@ pub(crate) fn decode<R: Row>(name: &str, ledger: LedgerId, file: &Bytes) -> Resu
     if file.get(index.footer_offset as usize..).map(crc32fast::hash) != Some(index.footer_checksum) {
         return Err(Error::damaged(name, "its footer fails its checksum"));
     }
+    index.reach(name, ledger, file)?;
     let mut rows = Vec::new();
     for group in &index.groups {
         rows.append(&mut group.decode(name, group.slice(file).unwrap_or_default())?);

@@ -110,10 +110,11 @@ impl<'a> Check<'a> {
         // The range at the spool's front includes the present one.
         let range = from.cursor(store.ledger(), store.epoch().number).range;
         let recent = Recent { archive: store, others: &others(self.archiver, store) };
+        let question = Question { group: self.group, range, watermark: slice.watermark };
+        let forgotten = find_forgotten(self.archiver, number, question);
         if recent.stream_passes(range.first, slice.end.position).await? {
             return Ok(Some(Loss::OwnRecord));
         }
-        let question = Question { group: self.group, range, watermark: slice.watermark };
-        Ok(find_forgotten(self.archiver, number, question).await?.map(Loss::Payment))
+        Ok(forgotten.await?.map(Loss::Payment))
     }
 }

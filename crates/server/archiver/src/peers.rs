@@ -13,6 +13,8 @@ pub enum ArchiveCall {
     CheckProbe(u32, Option<Probe>),
     /// [`crate::feed::answer_peer`] answers.
     ReadSpool(SpoolQuery),
+    /// The name of a shard. [`crate::feed::front_here`] answers.
+    SpoolFront(u32),
 }
 
 /// What one node asks of another that has a replica.

@@ -29,8 +29,13 @@ pub(crate) struct Question {
     pub watermark: u64,
 }
 
-/// A payment in the store, above the shard's watermark, of which the shard has forgotten what it did to its range.
-pub(crate) async fn find_forgotten(archiver: &Arc<Archiver>, store: usize, question: Question) -> Finding {
+/// A payment in the store, above the shard's watermark, of which the shard has forgotten what it did to its range. The question
+/// joins the next reading at once, and leaves it if the future is dropped.
+pub(crate) fn find_forgotten(
+    archiver: &Arc<Archiver>,
+    store: usize,
+    question: Question,
+) -> impl Future<Output = Finding> {
     let ((reply, finding), scanner) = (oneshot::channel(), archiver.clone());
     archiver.scans[store].waiting.lock().push((question, reply));
     archiver.spawn(async move {
@@ -39,7 +44,7 @@ pub(crate) async fn find_forgotten(archiver: &Arc<Archiver>, store: usize, quest
         let outcome = scan(&scanner, store, &mut open).await.map_err(Arc::new);
         open.into_iter().for_each(|(_, reply)| _ = reply.send(outcome.clone().map(|()| None)));
     });
-    finding.await.map_err(|_| Error::Busy)?
+    async { finding.await.map_err(|_| Error::Busy)? }
 }
 
 /// The stores that may stand in for a damaged file of this one.
@@ -58,7 +63,8 @@ async fn scan(
     let Some(lowest) = open.iter().map(|(it, _)| it.watermark).min() else { return Ok(()) };
     let archive = archiver.archive.stores.stores()[store].opened().ok_or(Error::Untrusted)?;
     let others = others(archiver, archive);
-    let mut later = Recent { archive, others: &others }.payments_after(lowest);
+    let ranges = Vec::from_iter(open.iter().map(|(it, _)| it.range));
+    let mut later = Recent { archive, others: &others }.payments_after(lowest, &ranges);
     while !open.is_empty()
         && let Some(payments) = later.try_next().await?
     {

@@ -137,7 +137,7 @@ impl<'a> Parts<'a> {
             },
             storage.clone(),
         ));
-        let feed = Arc::new(Feed::new(archiver.clone(), ledger, genesis.epoch, config.feed_rate.as_u64()));
+        let feed = Arc::new(Feed::new(archiver.clone(), &genesis, config.feed_rate.as_u64()));
 
         let access =
             Arc::new(Access::new(Confirmation::new(id, config.secure, view.subscribe()), lanes.clone()));

@@ -20,6 +20,8 @@ pub enum PeerCall {
     RollCall,
     /// Answered with the names of the removed nodes and witnesses. Since format 26.
     RemovedNames,
+    /// Since format 26.
+    SpoolFront(u32),
 }
 
 impl PeerCall {
@@ -33,6 +35,7 @@ impl From<ArchiveCall> for PeerCall {
         match call {
             ArchiveCall::CheckProbe(store, probe) => Self::CheckProbe(store, probe),
             ArchiveCall::ReadSpool(query) => Self::ReadSpool(query),
+            ArchiveCall::SpoolFront(shard) => Self::SpoolFront(shard),
         }
     }
 }

@@ -37,6 +37,7 @@ impl Handler for PeerHandler {
                     encode(sound_replicas(self.peer_views.id, &self.lanes, &*self.progress).await)
                 }
                 Ok(PeerCall::ReadSpool(query)) => feed::answer_peer(self.feed.clone(), query).await,
+                Ok(PeerCall::SpoolFront(shard)) => encode(feed::front_here(&self.feed, shard).await),
                 Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &caller, &query)),
                 Ok(PeerCall::RemovedNames) => {
                     encode(Vec::from_iter(self.peer_views.view.current().revoked_names()))

@@ -234,7 +234,5 @@ async fn a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepte
     let metrics = eventually("the metrics", async || cluster.admin(2).metrics().await.ok()).await;
     let read = metrics.lines().find_map(|it| it.strip_prefix("tollgate_archive_bytes_total{kind=\"read\"} "));
     let (read, owners) = (read.unwrap().parse::<f64>().unwrap(), f64::from(100 * 200 * 32));
-    tollgate_known_bug::known_bug("late-shard-reads-its-absence", "it has read them all", || {
-        assert!(read < owners, "it has read them all")
-    });
+    assert!(read < owners, "it has read them all");
 }

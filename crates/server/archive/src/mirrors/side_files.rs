@@ -7,10 +7,15 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 use tollgate_archive_rules::{EpochCut, Predecessor, names};
 
 use super::{Comparison, Mirrors};
-use crate::{Archive, Error, IdleMark, Result, frame, restores, upgrade};
+use crate::archive::decode_json;
+use crate::{Archive, Error, IdleMark, Result, frame, notes, restores, upgrade};
+
+/// An idle mark comes with its watermark.
+type SideFile = (Bytes, Option<u64>);
 
 impl Mirrors {
     /// Gives each side file to the stores in which it is absent or damaged.
@@ -25,6 +30,7 @@ impl Mirrors {
                 Err(error) => comparison.fault = Some(error),
             }
         }
+        self.mend_notes_and_marks(&mut comparison).await?;
         for epoch in self.any().ok_or(Error::Untrusted)?.lineage() {
             if let Some(Predecessor { epoch: ended, cut: EpochCut::Time(cut), .. }) = epoch.predecessor
                 && epoch.opening.as_ref().is_some_and(|it| it.old_ends.is_empty())
@@ -38,6 +44,40 @@ impl Mirrors {
             }
         }
         Ok(comparison)
+    }
+
+    /// Their writers decide which stores get the present epoch's notes and idle marks, so only damaged copies are replaced.
+    async fn mend_notes_and_marks(&self, comparison: &mut Comparison) -> Result<()> {
+        let any = self.any().ok_or(Error::Untrusted)?;
+        let epoch = any.epoch().number;
+        let (notes, streams) = (&notes::folder(epoch), &names::streams(epoch));
+        let notes = self.on_all(|archive| archive.store.list(notes)).await?.concat();
+        let shards = self.on_all(|archive| archive.store.numbered_folders(streams, 16)).await?.concat();
+        let notes = notes.into_iter().filter(|name| name.ends_with(".json")).map(|name| (name, None));
+        let marks = shards.into_iter().map(|shard| (names::idle_mark(epoch, shard), Some(shard)));
+        for (name, shard) in BTreeSet::from_iter(notes.chain(marks)) {
+            comparison.requests += 1;
+            let copies = self.copies(|archive| archive.side_file(&name)).await?;
+            let mut sound = self.best_copy(&copies);
+            for (store, copy) in self.stores.iter().zip(copies) {
+                let Err(damage @ (Error::Damaged { .. } | Error::OtherLedger { .. })) = copy else {
+                    continue;
+                };
+                if let (None, Some(shard)) = (&sound, shard) {
+                    // It claims nothing, and the shard's next idle upload replaces it.
+                    let empty_mark = |at| frame::encode(any.ledger(), &IdleMark { at, watermark: 0 }).into();
+                    sound = store.call(|it| it.origin_of(shard)).await.ok().flatten().map(empty_mark);
+                }
+                match &sound {
+                    Some(file) => {
+                        store.call(|it| it.store.replace(&name, file.clone())).await?;
+                        comparison.restored.push(name.clone());
+                    }
+                    None => comparison.fault = Some(damage),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// In an epoch that 1.0.0 ended, only a stream's idle mark shows that it reaches the cut, and an old node that wakes may
@@ -67,12 +107,16 @@ impl Mirrors {
             return self.restore(name).await;
         }
         let copies = self.copies(|archive| archive.side_file(name)).await?;
-        let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
-        let best = donors.flat_map(|(_, copy)| copy).flatten().max_by_key(|(_, watermark)| watermark);
-        match best.map(|(file, _)| file.clone()) {
+        match self.best_copy(&copies) {
             Some(file) => self.give(name, file, copies).await,
             None => copies.into_iter().find_map(Result::err).map_or(Ok(false), Err),
         }
+    }
+
+    fn best_copy(&self, copies: &[Result<Option<SideFile>>]) -> Option<Bytes> {
+        let donors = self.stores.iter().zip(copies).filter(|(store, _)| !store.is_write_only());
+        let best = donors.flat_map(|(_, copy)| copy).flatten().max_by_key(|(_, watermark)| watermark);
+        best.map(|(file, _)| file.clone())
     }
 }
 
@@ -102,14 +146,16 @@ impl Archive {
         Ok(files)
     }
 
-    /// It is checked if it has a checksum. An idle mark comes with its watermark.
-    pub(crate) async fn side_file(&self, name: &str) -> Result<Option<(Bytes, Option<u64>)>> {
+    /// It is checked if it has a checksum.
+    pub(crate) async fn side_file(&self, name: &str) -> Result<Option<SideFile>> {
         let Some(file) = self.store.get(name).await? else { return Ok(None) };
         if name.ends_with("/watermark") {
             let IdleMark { watermark, .. } = frame::decode(name, self.ledger(), &file)?;
             return Ok(Some((file, Some(watermark))));
         } else if name.ends_with(".disk") {
             frame::decode::<u64>(name, self.ledger(), &file)?;
+        } else if name.starts_with(&notes::folder(self.epoch().number)) {
+            decode_json::<IgnoredAny>(name, Some(self.ledger()), &file)?;
         } else if name.starts_with(upgrade::NOTES) {
             frame::decode::<Vec<u8>>(name, self.ledger(), &file)?;
         }

@@ -432,3 +432,30 @@ async fn a_new_store_does_not_pass_while_it_lacks_a_file_that_the_other_fails_to
     assert!(node.vet_new_stores().await.unwrap().1);
     assert_eq!(fs::read(new).unwrap(), sound);
 }
+
+#[tokio::test]
+async fn a_damaged_note_or_idle_mark_of_the_present_epoch_is_repaired_and_an_absent_one_is_left_to_its_writers()
+ {
+    let sites = Sites::new().await;
+    let (node, archives) = (sites.node(1).await, [sites.0[0].open().await, sites.0[1].open().await]);
+    let mut books = Vec::new();
+    for (archive, seed) in archives.iter().zip(0..) {
+        _ = archive.append(origin(), Vec::new(), 7).await.unwrap();
+        books.push(Notebook::open(archive, String::new(), seed).await.unwrap());
+    }
+    Notebook::enrol(&books).await.unwrap();
+    let note = fs::read_dir(&sites.paths("epochs/000000/notes")[0]).unwrap().next().unwrap().unwrap();
+    let (note, mark) =
+        (format!("epochs/000000/notes/{}", note.file_name().display()), names::idle_mark(0, 0));
+    for name in [&note, &mark] {
+        let [sound, damaged] = sites.paths(name);
+        flip_a_bit(&damaged);
+        assert_eq!(node.mend_side_files().await.unwrap().restored, [name.as_str()]);
+        assert_eq!(fs::read(damaged).unwrap(), fs::read(sound).unwrap());
+    }
+
+    sites.paths(&mark).iter().for_each(|path| flip_a_bit(path));
+    fs::remove_file(&sites.paths(&note)[1]).unwrap();
+    assert_eq!(node.mend_side_files().await.unwrap().restored, [mark.as_str(); 2]);
+    assert_eq!(archives[1].idle_mark(0).await.unwrap(), Some(IdleMark { at: origin(), watermark: 0 }));
+}

@@ -1,8 +1,12 @@
 //! Reading the ends of all streams, as each shard does after most witnesses have restarted.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use futures::{TryStreamExt, future::try_join_all};
 use tempfile::TempDir;
 use tollgate_archive::*;
+use tollgate_payment::{Amount, CoinId, Draft, Input, Output, SecretKey};
 use tollgate_topology::IdRange;
 
 use crate::support::*;
@@ -20,8 +24,66 @@ async fn shards_that_read_one_directory_together_do_not_wait_for_each_others_cal
     for root in archive.roots() {
         _ = archive.append(root, payments(root.shard(), 1..=1), 0).await.unwrap();
     }
-    let read = |_| Recent { archive: &archive, others: &[] }.payments_after(0).try_concat();
+    let read = |_| Recent { archive: &archive, others: &[] }.payments_after(0, &[IdRange::ALL]).try_concat();
     for payments in try_join_all((0..24).map(read)).await.unwrap() {
         assert_eq!(payments.len(), shards.len());
+    }
+}
+
+const LATE: [IdRange; 1] = [IdRange { first: HALF, last: u32::MAX }];
+
+/// The lower half of the IDs has a segment for each of the `parents`, whose one payment spends a coin with that prefix.
+async fn spending(store: &Store, parents: &[u32]) -> Archive {
+    let halves = <[_; 2]>::from(IdRange::ALL.split(HALF).unwrap());
+    Archive::create(store, ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD }, &halves)
+        .await
+        .unwrap();
+    let archive = Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+    let (mut end, owner, amount) =
+        (archive.roots()[0], SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+    for (&parent, serial) in parents.iter().zip(1..) {
+        let input = Input { coin: CoinId { payment: id(parent, serial, EXPIRY), index: 0 }, owner, amount };
+        let payment = Draft::repeatable_transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+        let signed = payment.submission().clone();
+        let record =
+            Record::Payment(Accepted { id: id(0, serial, EXPIRY), serial, timestamp: serial, signed });
+        end = upload(&archive, end, &[record], 0).await;
+    }
+    archive
+}
+
+async fn serials_for_late_shard(archive: &Archive, time: u64) -> Result<Vec<u64>> {
+    let payments = Recent { archive, others: &[] }.payments_after(time, &LATE).try_concat().await?;
+    Ok(payments.iter().map(|it| it.serial).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_shard_finds_the_few_segments_that_spend_its_coins_with_few_calls_in_a_row() {
+    let store =
+        Store::new(Arc::new(object_store::memory::InMemory::new())).with_delay(Duration::from_secs(1));
+    let mut parents = [HALF - 1; 200];
+    (parents[2], parents[3], parents[150]) = (HALF, HALF, u32::MAX);
+    let archive = spending(&store, &parents).await;
+    let (began, reads) = (tokio::time::Instant::now(), store.traffic().reads);
+    assert_eq!(serials_for_late_shard(&archive, 3).await.unwrap(), [151, 4]);
+    assert!(began.elapsed() < Duration::from_secs(11), "{:?}", began.elapsed());
+    let reads = store.traffic().reads - reads;
+    tollgate_known_bug::known_bug("late-shard-reads-its-absence", "a call for each segment", || {
+        assert!(reads < 100, "a call for each segment")
+    });
+}
+
+#[tokio::test]
+async fn no_damaged_byte_hides_a_spend_or_passes_a_check_of_the_whole_segment() {
+    let folder = TempDir::new().unwrap();
+    let archive = spending(&Store::directory(folder.path()).unwrap(), &[HALF]).await;
+    let (start, path) = (archive.roots()[0], folder.path().join(names::segment(&archive.roots()[0])));
+    let sound = std::fs::read(&path).unwrap();
+    for byte in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[byte] ^= 0x81;
+        std::fs::write(&path, damaged).unwrap();
+        assert!(serials_for_late_shard(&archive, 0).await.is_err(), "byte {byte}");
+        assert!(archive.segment_at(&start).await.is_err(), "byte {byte}");
     }
 }

@@ -94,6 +94,7 @@ fn next_epoch<'a>(feed: &'a Feed, cursor: &FeedCursor) -> Result<Option<&'a Epoc
         Some(epoch) if epoch > feed.epoch => {
             Err(FeedError::Unavailable(format!("this node is in epoch {}, before the cursor's", feed.epoch)))
         }
+        None if feed.only_epoch.is_some() => Ok(feed.only_epoch.as_ref()),
         epoch => {
             let follows =
                 |next: &&Epoch| next.predecessor.as_ref().map(|predecessor| predecessor.epoch) == epoch;

@@ -11,4 +11,4 @@ mod shared;
 mod spool;
 mod stream;
 
-pub use self::{call::start_call, shared::Feed, spool::answer_peer};
+pub use self::{call::start_call, shared::Feed, spool::answer_peer, spool::front_here};

@@ -3,6 +3,8 @@
 //!
 //! A read is paid for before it begins, as if it were a full one, and the difference is settled when it ends. So a call
 //! that is dropped has paid for the reads that it began, and owes nothing for those that were still waiting.
+//!
+//! Within a client's share, a stream that is behind leaves room for those that are at the present.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -20,6 +22,8 @@ pub(super) const READ_BYTES: u64 = 512 << 10;
 pub(super) const READS_AT_ONCE: usize = 8;
 /// What a client may owe, and still begin a read. It lets a few calls have all their reads under way.
 const ALLOWED_DEBT_BYTES: u64 = 2 * READS_AT_ONCE as u64 * READ_BYTES;
+/// The part of that which streams that are behind may use.
+const DEBT_WHILE_BEHIND_BYTES: u64 = ALLOWED_DEBT_BYTES * 3 / 4;
 /// A read that finds nothing is charged as if it had found this much, and so is a search of the archive.
 const EMPTY_READ_BYTES: u64 = 1 << 10;
 const SEARCH_BYTES: u64 = 32 << 10;
@@ -28,6 +32,7 @@ pub(super) struct ReadPace {
     began: Instant,
     rate: Mutex<SharedRate<ClientId>>,
     queues: PartyQueues<ClientId>,
+    queues_behind: PartyQueues<ClientId>,
     refunded: Notify,
     /// For the metrics: the bytes that were read from each source.
     read_bytes: [AtomicU64; 3],
@@ -53,6 +58,7 @@ impl ReadPace {
             began: Instant::now(),
             rate,
             queues: PartyQueues::new(),
+            queues_behind: PartyQueues::new(),
             refunded: Notify::new(),
             read_bytes: Default::default(),
         }
@@ -61,6 +67,19 @@ impl ReadPace {
     pub fn read_bytes(&self) -> [(&'static str, u64); 3] {
         let [spool, peer, archive] = self.read_bytes.each_ref().map(|bytes| bytes.load(Relaxed));
         [("spool", spool), ("peer", peer), ("archive", archive)]
+    }
+
+    /// A stream that is behind does this before it begins a read. Other reads cannot prolong the wait, so it never starves.
+    pub async fn give_way(&self, client: ClientId) {
+        let queue = self.queues_behind.of(client);
+        let _first = queue.lock().await;
+        let delay = || self.rate.lock().delay(self.began.elapsed(), &client, DEBT_WHILE_BEHIND_BYTES);
+        let refunds = async {
+            while let (refunded, false) = (self.refunded.notified(), delay().is_zero()) {
+                refunded.await;
+            }
+        };
+        _ = timeout(delay(), refunds).await;
     }
 
     /// Waits until the client may read.
@@ -99,5 +118,41 @@ impl PacedRead<'_> {
         if bytes < READ_BYTES {
             pace.refunded.notify_waiters();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_at_the_present_does_not_wait_for_those_that_are_behind_and_they_get_the_rest() {
+        let (rate, seconds, client) = (READ_BYTES / 2, 100, ClientId(1));
+        let pace = ReadPace::new(rate);
+        let catch_up = async |_| {
+            loop {
+                pace.give_way(client).await;
+                let mut read = pace.begin(client).await;
+                read.count(RecordSource::Archive, READ_BYTES as usize);
+                read.finish();
+            }
+        };
+        let follow = async {
+            for _ in 0..seconds {
+                sleep(Duration::from_secs(1)).await;
+                timeout(Duration::from_millis(1), pace.begin(client)).await.expect("no wait").finish();
+            }
+        };
+        tokio::select! {
+            _ = join_all((0..READS_AT_ONCE).map(catch_up)) => {}
+            () = follow => {}
+        }
+        let [.., (_, read_back)] = pace.read_bytes();
+        assert!((rate * seconds..=rate * seconds + ALLOWED_DEBT_BYTES).contains(&read_back), "{read_back}");
     }
 }

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tollgate_archive::Epoch;
+use tollgate_directory::Genesis;
 use tollgate_payment::LedgerId;
 
 use super::{pace::ReadPace, sessions::PeerSessions};
@@ -12,15 +14,19 @@ pub struct Feed {
     pub(super) archiver: Arc<Archiver>,
     pub(super) ledger: LedgerId,
     pub epoch: u32,
+    /// Unless the cluster was restored, its genesis says where the feed begins, and no store need answer for that.
+    pub(super) only_epoch: Option<Epoch>,
     pub(super) started: Instant,
     pub(super) pace: ReadPace,
     pub(super) sessions: PeerSessions,
 }
 
 impl Feed {
-    pub fn new(archiver: Arc<Archiver>, ledger: LedgerId, epoch: u32, bytes_per_s: u64) -> Self {
+    pub fn new(archiver: Arc<Archiver>, genesis: &Genesis, bytes_per_s: u64) -> Self {
+        let (ledger, epoch) = (genesis.ledger.id, genesis.epoch);
+        let only_epoch = (epoch == 0).then(|| Epoch::first(genesis.shards.iter().map(|it| it.range)));
         let (pace, sessions) = (ReadPace::new(bytes_per_s), PeerSessions::default());
-        Self { archiver, ledger, epoch, started: Instant::now(), pace, sessions }
+        Self { archiver, ledger, epoch, only_epoch, started: Instant::now(), pace, sessions }
     }
 
     /// The bytes that have been read from each source.

@@ -1,11 +1,12 @@
 //! Reading the feed from a replica's spool, on this node or another.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
-use tollgate_archive::Record;
+use tollgate_archive::{Record, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
 use tollgate_mesh::CallSession;
@@ -17,6 +18,8 @@ use crate::peers::{ArchiveCall, Peers, SpoolQuery};
 use crate::upload::load_records;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// The first format with [`ArchiveCall::SpoolFront`].
+const FRONTS_FORMAT: u16 = 26;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum SpoolAnswer {
@@ -60,19 +63,46 @@ pub(super) async fn read_here(
     }
 }
 
-/// Moves the place past what the replica here has trimmed. It cannot pass a split, since only the archive names the new streams.
+/// Moves the place past what its shard has trimmed. If that includes splits, it goes on in the new shards' spools too.
 pub(super) async fn skip_trimmed(feed: &Feed, place: FeedPlace, filter: &FeedFilter) -> Option<FeedBatch> {
-    let front = tail_here(feed, place).await?.1.front.cursor(feed.ledger, feed.epoch);
-    (front.position > place.position && front.range == place.range).then(|| place.skip_to(&[front], filter))
+    if place.epoch != feed.epoch {
+        return None;
+    }
+    let mut fronts = vec![front_of(feed, place.shard()).await.filter(|it| it.position > place.position)?];
+    while let Some(last) = fronts.last().map(|it| it.range.last).filter(|last| *last < place.range.last) {
+        fronts.push(front_of(feed, last + 1).await?);
+    }
+    Some(place.skip_to(&fronts, filter))
+}
+
+/// Where some replica's spool begins. All that comes before is archived.
+async fn front_of(feed: &Feed, shard: u32) -> Option<StreamCursor> {
+    let (mut front, view) = (front_here(feed, shard).await, feed.archiver.view.borrow().clone());
+    let mut peers =
+        view.shards.route(shard).membership.nodes().filter(|it| *it != feed.archiver.settings.node);
+    while front.is_none() && view.format.uses(FRONTS_FORMAT) {
+        let answer = call(feed, peers.next()?, ArchiveCall::SpoolFront(shard)).await;
+        front = answer.and_then(|it| borsh::from_slice(&it).ok()).flatten();
+    }
+    front
+}
+
+pub async fn front_here(feed: &Feed, shard: u32) -> Option<StreamCursor> {
+    let tail = feed.archiver.lanes.read_spool(group_of(feed, shard), 0, 0).await?;
+    Some(tail.front.cursor(feed.ledger, feed.epoch))
 }
 
 async fn tail_here(feed: &Feed, place: FeedPlace) -> Option<(GroupId, SpoolTail)> {
     if place.epoch != feed.epoch {
         return None;
     }
-    // A split keeps the lane, so this names the shard even if the view has yet to learn of it.
-    let group = feed.archiver.view.borrow().shards.route(place.shard()).group.new_shard_at(place.shard());
+    let group = group_of(feed, place.shard());
     Some((group, feed.archiver.lanes.read_spool(group, place.position, READ_BYTES).await?))
+}
+
+/// A split keeps the lane, so this names the shard even if the view has yet to learn of it.
+fn group_of(feed: &Feed, shard: u32) -> GroupId {
+    feed.archiver.view.borrow().shards.route(shard).group.new_shard_at(shard)
 }
 
 pub async fn answer_peer(feed: Arc<Feed>, query: SpoolQuery) -> Vec<u8> {
@@ -94,8 +124,14 @@ pub(super) async fn read_at(
     query: SpoolQuery,
     read: &mut PacedRead<'_>,
 ) -> Option<SpoolAnswer> {
+    let answer = call(feed, peer, ArchiveCall::ReadSpool(query)).await?;
+    read.count(RecordSource::Peer, answer.len());
+    borsh::from_slice(&answer).ok()
+}
+
+async fn call(feed: &Feed, peer: NodeId, call: ArchiveCall) -> Option<impl Deref<Target = [u8]>> {
     let Peers { identity, from, encode } = &feed.archiver.peers;
-    let request = encode(ArchiveCall::ReadSpool(query));
+    let request = encode(call);
     let call = async {
         let mut session = match feed.sessions.take(peer) {
             Some(session) => session,
@@ -108,9 +144,7 @@ pub(super) async fn read_at(
         feed.sessions.put(peer, session);
         Some(answer)
     };
-    let answer = timeout(ANSWER_WITHIN, call).await.ok()??;
-    read.count(RecordSource::Peer, answer.len());
-    borsh::from_slice(&answer).ok()
+    timeout(ANSWER_WITHIN, call).await.ok()?
 }
 
 pub(super) fn size_of_records(records: &[Record]) -> usize {

@@ -99,12 +99,16 @@ impl<'a> StreamReader<'a> {
     pub async fn next(mut self) -> Result<(Self, FeedBatch), FeedError> {
         let mut failing: Option<(Instant, u32)> = None;
         loop {
-            if std::mem::replace(&mut self.is_at_end, true) {
+            let was_at_end = std::mem::replace(&mut self.is_at_end, true);
+            if was_at_end {
                 // All streams wake together, so that a lane takes their reads in one turn.
                 let into_period = self.call.feed.started.elapsed().as_micros() % POLL_EVERY.as_micros();
                 sleep(POLL_EVERY - Duration::from_micros(into_period as u64)).await;
             }
             let _permit = self.call.reads.acquire().await.expect("it is never closed");
+            if !was_at_end && !self.is_opening {
+                self.call.feed.pace.give_way(self.call.client).await;
+            }
             let mut read = self.call.feed.pace.begin(self.call.client).await;
             // Boxed, since a call may have thousands of places, of which only a few are being read.
             let began = Instant::now();
