@@ -38,8 +38,3 @@ def test_newest_disks_after_a_backup():
 def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
     play("narrow_node_keeps_leading", tries=1)
-
-
-def test_follower_reads_back_first():
-    with known_bug("follower-reads-back-first", SHOWN):
-        play("follower_reads_back_first")

@@ -28,6 +28,7 @@
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
 - [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
 - [A hung process and its stand-in could both exit](both-twins-exit.md)
+- [A restore took two servers' buckets of one name for one store](buckets-of-one-name.md)
 - [The simulator took a new shard for one that had lost an entry](checker-blames-a-new-shard.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
 - [The simulator blamed a claim when both holders had lost an entry](checker-misses-a-loss-in-turn.md)
@@ -92,7 +93,9 @@
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
 - [A follower whose directory was unmounted wrote to the mount point, with no alarm](follower-fills-a-mount-point.md)
+- [New payments waited behind a follower's read-back](follower-reads-back-first.md)
 - [A follower began by the clock, and stored nothing after a stop or in an outage](follower-starts-by-the-clock.md)
+- [While the archive was down, a follower could not pass a split, or make its first start](follower-stops-at-a-split.md)
 - [A silent connection, or a long `--keep`, stopped the follower](follower-waits-for-its-store.md)
 - [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
 - [A shard that had forgotten a roster without a quorum raised no alarm](forgotten-roster-raises-no-alarm.md)
@@ -199,6 +202,7 @@
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
 - [A node with a lossy or narrow link kept leading](node-with-a-bad-link-keeps-leading.md)
 - [Nodes dropped payments into clones of every store, although the witnesses had the true ones](nodes-on-clones.md)
+- [No node repaired a damaged note, or the idle mark of a busy shard](notes-and-marks-stay-damaged.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)

@@ -14,4 +14,14 @@ An independent tester of the core (a model) cut the power of a cluster with 192 
 
 ## The fix
 
-A node reads each store once for all its shards that are waiting. It reads up to 32 small segments at once, and dates only every eighth of a long run. With 192 shards the stop was 16.8 s, and is 12.9 s, in single runs on very crowded cores. [A late shard's wait](../open-bugs/late-shard-reads-its-absence.md) still grows with its absence.
+A node reads each store once for all its shards that are waiting. With 192 shards that took the stop from 16.8 s to 12.9 s, on very crowded cores.
+
+Each segment's head now also gives its last timestamp, and up to 512 ranges that hold all its inputs. That costs up to 4 KiB, in a gap that 1.0.0 does not read, so the version stays.
+A reading takes 48 streams and 48 heads at once, and reads the rows only of segments that touch a waiting shard or have no such head. A shard checks its own stream meanwhile.
+
+| from power on until 600 mints are acked, in single runs | before the heads | with them |
+| --- | --- | --- |
+| 192 shards, 40 ms a call | 8.8 s | 2.6 s |
+| 24 shards, 1 s a call | 38 s | 24 s |
+
+[A late shard's wait](../open-bugs/late-shard-reads-its-absence.md) still grows with its absence.

@@ -15,10 +15,9 @@
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
-- [A follower needs the archive for its first start, and to pass a split that it missed](follower-needs-the-archive-to-begin.md)
-- [New payments wait behind a follower's read-back](follower-reads-back-first.md)
+- [In a restored cluster, a follower needs the archive for its first start](follower-needs-the-archive-to-begin.md)
 - [A snapshot can replace a replica that saw a lost history only for a moment](fork-during-an-absence.md)
-- [After a power cut, a shard that comes back late first reads all that was archived meanwhile](late-shard-reads-its-absence.md)
+- [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)

@@ -1,13 +1,14 @@
-# After a power cut, a shard that comes back late first reads all that was archived meanwhile
+# After a power cut, a shard that comes back late first reads the head of each segment since
 
 - **Outcome:** Partly fixed.
-- **Test:** `a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepted_meanwhile`, which is expected to fail.
+- **Test:** The last check of `a_late_shard_finds_the_few_segments_that_spend_its_coins_with_few_calls_in_a_row`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If most witnesses have restarted, a shard refuses until it has read every payment above its watermark from every store. That wait grows with its absence and with the others' load.
+- **Still open:** If most witnesses have restarted, a shard refuses until it has made one call for each segment above its watermark, in every store, 48 at a time. That wait grows with its absence. A slow store also delays shards that are not late.
 
-An independent tester of the core (a model) started three of six nodes 100 s late, with stores of 40 ms. Their shards refused for 35 s, and for 0.2 s in 1.0.0, which [could spend a coin twice](../decisions/stream-as-second-line.md) instead. [Sharing the reads](../fixed-bugs/cold-start-reads-too-much.md) brought that to 12 s, in one run on crowded cores.
+An independent tester of the core (a model) started three of six nodes 100 s late, with stores of 40 ms. Their shards refused for 35 s, and for 0.2 s in 1.0.0, which [could spend a coin twice](../decisions/stream-as-second-line.md) instead.
+Sharing the reads brought that to 12 s. [A shard now skips the rows of segments that spend none of its coins](../fixed-bugs/cold-start-reads-too-much.md), and that run has not been repeated since.
 
-Even a shard that is not late makes about 30 calls in a row. So after a power cut, one store that took 3 s a call stopped all payments for 95 s.
+With stores that take 1 s a call, a power cut stops payments for 24 s. The witnesses' own reading comes first, and a shard may wait for two shared readings.
 
 The tester proposed to skip the payments that began after the shard stopped. But a shard on an old disk does not know when it really stopped, and that is the case which the reading is for.
-A cure would have each segment's header list the ranges in which its payments spend coins. That is a new version of segments, and has not been tried.
+Heads that sum up earlier segments too would end the growth. Two leaders would then write different files under one name, so we have not tried that.

@@ -38,15 +38,19 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let locations = args.stores.locations()?;
-    let names = Vec::from_iter(locations.iter().map(ToString::to_string));
+    let name_of = |store: &ArchiveLocation| {
+        let has_namesake = locations.iter().any(|it| it != store && it.to_string() == store.to_string());
+        if has_namesake { store.full_name() } else { store.to_string() }
+    };
+    let names = Vec::from_iter(locations.iter().map(name_of));
     for lost in &args.lost {
         ensure!(names.contains(lost), "{lost} is none of the stores, which are {}", names.join(" and "));
     }
     let cluster = connect(&args.connect).await?.with_key_in(&args.stores.admin_dir).witnesses().await?;
     let mut left = Vec::new();
-    for location in locations {
+    for (location, name) in locations.into_iter().zip(&names) {
         let opened = open(location.clone(), &cluster).await;
-        if args.lost.contains(&location.to_string()) {
+        if args.lost.contains(name) {
             let is_readable = async { read_as_a_start_does(&location, &opened?, &cluster).await };
             ensure!(
                 !matches!(timeout(ANSWER_WITHIN, is_readable).await, Ok(Ok(()))),

@@ -75,6 +75,16 @@ impl ArchiveLocation {
         Ok(StoreAddress { name, options })
     }
 
+    /// Its name with its options, since two servers may have buckets of one name.
+    pub fn full_name(&self) -> String {
+        match &self.place {
+            Place::Directory(_) => self.to_string(),
+            Place::S3 { url, options } => {
+                options.iter().fold(url.clone(), |name, (key, value)| format!("{name},{key}={value}"))
+            }
+        }
+    }
+
     /// How a node's data directory names it, so this text must not change.
     pub(crate) fn stored_name(&self) -> String {
         format!("{:?}", self.place)

@@ -77,7 +77,7 @@ pub async fn run(command: RestoreCommand) -> Result<()> {
 
 pub fn open_all(locations: &[ArchiveLocation]) -> Result<Vec<(String, Store)>> {
     let open =
-        |it: &ArchiveLocation| Ok((it.to_string(), it.store().with_context(|| format!("cannot use {it}"))?));
+        |it: &ArchiveLocation| Ok((it.full_name(), it.store().with_context(|| format!("cannot use {it}"))?));
     locations.iter().map(open).collect()
 }
 

@@ -67,8 +67,12 @@ impl Plan {
     fn make(folder: &Path, flags: &str) -> Self {
         let name = format!("plan-{}.json", rand::random::<u32>());
         let printed = try_plan(folder, &format!("--plan {name} {flags}")).unwrap();
+        Self::printed(folder, &name, &printed)
+    }
+
+    fn printed(folder: &Path, name: &str, printed: &str) -> Self {
         let hash = printed.split_whitespace().skip_while(|word| *word != "--approve").nth(1).unwrap().into();
-        let json: Value = serde_json::from_slice(&std::fs::read(folder.join(&name)).unwrap()).unwrap();
+        let json: Value = serde_json::from_slice(&std::fs::read(folder.join(name)).unwrap()).unwrap();
         Self { file: folder.join(name), hash, json: json["plan"].clone() }
     }
 

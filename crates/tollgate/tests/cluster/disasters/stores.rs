@@ -203,3 +203,30 @@ async fn nothing_is_dropped_into_the_stores_that_a_restore_has_left_behind() {
     let archive = Archive::open(store, new.ledger.id, 1, ArchiveLimits::default()).await.unwrap();
     assert!(archive.is_original().await.unwrap());
 }
+
+#[tokio::test]
+async fn a_restore_into_another_servers_buckets_of_the_same_names_bars_a_second_one() {
+    let folders = [(); 2].map(|()| tempfile::TempDir::new().unwrap());
+    let [(_first, here), (_second, there)] =
+        folders.each_ref().map(|it| crate::programs::start_s3(it.path()));
+    let at_home = crate::archive::in_buckets(&here, spec(1));
+    let mut old = TestCluster::start_as(at_home.clone()).await;
+    old.coins(8).await;
+    old.wait_until_stores_are_known().await;
+    old.wait_until_archived().await;
+    old.local.kill_all();
+    let mut plan = crate::commands::tollgate(&old, "restore plan --retire");
+    let output = plan.envs(at_home.env.clone()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let plan =
+        Plan::printed(old.local.dir(), "restore-plan.json", &String::from_utf8(output.stdout).unwrap());
+
+    let machines = fs::read_to_string(old.local.dir().join("cluster.toml")).unwrap();
+    let stores = "archive = 's3://bucket/ledger'\narchive_mirrors = ['s3://bucket/mirror']";
+    let site = format!("{stores}\narchive_options.endpoint = {there:?}\n{machines}");
+    fs::write(old.local.dir().join("site.toml"), site).unwrap();
+    let words = format!("restore found --approve {} --from site.toml --out site", plan.hash);
+    crate::programs::run(crate::commands::tollgate(&old, &words).envs(at_home.env.clone()));
+    assert!(folders[1].path().join("bucket/ledger").join(names::epoch(1)).exists());
+    assert_says(plan.found(at_home, &[]).err().expect("a second cluster").to_string(), "another restore");
+}
