@@ -1,4 +1,4 @@
-//! Which other nodes have lately said that they are full, in memory or on disk.
+//! Which other nodes have lately said that they are full, in memory or on disk, or how nearly so.
 //!
 //! That is a fact about a node, and not about the shard that its message names. So it holds for a shard that the node has
 //! yet to split off, and not for one that the node has left without knowing so.
@@ -12,22 +12,28 @@ use tollgate_topology::{GroupId, NodeId, Now, Route};
 const FULL_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct FullNodes {
-    until: BTreeMap<NodeId, Now>,
+pub(crate) struct FullNodes<T = ()> {
+    /// What each said, and until when that holds.
+    said: BTreeMap<NodeId, (T, Now)>,
 }
 
-impl FullNodes {
-    pub fn hear(&mut self, now: Now, node: NodeId) {
-        self.until.insert(node, now + FULL_FOR);
+impl<T: Copy> FullNodes<T> {
+    pub fn hear(&mut self, now: Now, node: NodeId, what: T) {
+        self.said.insert(node, (what, now + FULL_FOR));
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.until.retain(|_, until| now < *until);
+        self.said.retain(|_, (_, until)| now < *until);
     }
 
-    /// Whether one of them is a member of the group, going by these routes.
+    /// What the group's members have said, going by these routes.
+    pub fn of_members(&self, group: GroupId, routes: &[Route]) -> impl Iterator<Item = T> {
+        let is_member =
+            move |node| routes.iter().any(|it| it.group == group && it.membership.on(node).is_some());
+        self.said.iter().filter(move |(node, _)| is_member(**node)).map(|(_, &(what, _))| what)
+    }
+
     pub fn have_member_of(&self, group: GroupId, routes: &[Route]) -> bool {
-        let is_member = |&node| routes.iter().any(|it| it.group == group && it.membership.on(node).is_some());
-        self.until.keys().any(is_member)
+        self.of_members(group, routes).next().is_some()
     }
 }

@@ -108,6 +108,8 @@ pub enum LaneMessage {
         lane_key: u8,
         message: Box<tollgate_directory::DirectoryMessage>,
     },
+    /// Since format 26. Like `Full`, but the node's memory can still grow by this many percent.
+    Room(GroupId, u8),
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -136,6 +138,7 @@ impl LaneMessage {
             | Self::Recall { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
+            | Self::Room(group, _)
             | Self::Diverged(group, _)
             | Self::Witness(group, _)
             | Self::Witnessed(group, _)
@@ -161,7 +164,7 @@ impl LaneMessage {
             Self::Directory { .. } | Self::DirectoryDetour { .. } | Self::Full(_) | Self::DiskFull(_) => {
                 false
             }
-            Self::Witness(..) | Self::Witnessed(..) => false,
+            Self::Witness(..) | Self::Witnessed(..) | Self::Room(..) => false,
             _ => true,
         }
     }

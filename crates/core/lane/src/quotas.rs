@@ -1,34 +1,91 @@
 //! What a lane tells its shards about quotas of coins.
+//!
+//! A shard is full as soon as any of its nodes is, so its quota goes by the node with the least room.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 
 use tollgate_directory::{MemoryUsage, View, client_of};
 use tollgate_ledger::CoinQuota;
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, GroupId, NodeId, Now, Route};
 
-/// The first format in which a shard can note who made a coin.
+use crate::{LaneMessage, full_nodes::FullNodes};
+
+/// The first format in which a shard can note who made a coin, and a node can tell of its room.
 const MAKERS_FORMAT: u16 = 26;
 /// This much does not count as free, since payments go on filling buffers until they are archived.
 const BUFFER_BYTES: u64 = 64 << 20;
+/// Nobody is over a quota while there is more room than this, so a node need not tell of it.
+const AMPLE_ROOM_PERCENT: u8 = 100;
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Quotas {
     view_version: Option<u64>,
     /// The clients that have a rate limit in that view.
     clients: Arc<BTreeSet<ClientId>>,
+    notes_makers: bool,
+    room_percent: u8,
+    others: FullNodes<u8>,
+    announce_at: Now,
 }
 
 impl Quotas {
-    pub fn current(&mut self, view: &View, memory: MemoryUsage) -> CoinQuota {
+    pub fn update(&mut self, now: Now, view: &View, memory: MemoryUsage) {
         if self.view_version.replace(view.version) != Some(view.version) {
             let limited = view.credentials.iter().filter(|it| it.rate_limit.is_some());
             self.clients = Arc::new(limited.map(|it| client_of(&it.token_sha256)).collect());
         }
         let free_bytes = memory.free_bytes().saturating_sub(BUFFER_BYTES);
+        let percent = free_bytes.saturating_mul(100) / memory.used_bytes.max(1);
+        self.room_percent = percent.try_into().unwrap_or(u8::MAX);
+        self.notes_makers = view.format.uses(MAKERS_FORMAT);
+        self.others.tick(now);
+    }
+
+    /// One message for each node that shares a shard with this lane, if they are due.
+    pub fn announce(&mut self, now: Now, routes: &[Route]) -> BTreeMap<NodeId, LaneMessage> {
+        if !self.notes_makers || self.room_percent > AMPLE_ROOM_PERCENT || now < self.announce_at {
+            return BTreeMap::new();
+        }
+        self.announce_at = now + ANNOUNCE_EVERY;
+        let shards = routes.iter().filter(|it| it.group != GroupId::DIRECTORY);
+        let members = shards.flat_map(|it| it.membership.nodes().map(|node| (node, it.group)));
+        members.map(|(node, group)| (node, LaneMessage::Room(group, self.room_percent))).collect()
+    }
+
+    pub fn hear(&mut self, now: Now, node: NodeId, room_percent: u8) {
+        self.others.hear(now, node, room_percent);
+    }
+
+    pub fn of(&self, group: GroupId, routes: &[Route]) -> CoinQuota {
         CoinQuota {
             clients: self.clients.clone(),
-            notes_makers: view.format.uses(MAKERS_FORMAT),
-            room_percent: free_bytes.saturating_mul(100) / memory.used_bytes.max(1),
+            notes_makers: self.notes_makers,
+            room_percent: self.others.of_members(group, routes).fold(self.room_percent, u8::min).into(),
         }
     }
+}
+
+#[test]
+fn a_quota_goes_by_the_member_with_the_least_room() {
+    use tollgate_topology::{IdRange, Membership};
+
+    let route = |first, nodes: [u32; 2]| {
+        let (group, membership) = (GroupId::shard(first, 0), Membership::founding(nodes.map(NodeId)));
+        Route { group, range: IdRange::ALL, membership, term: 1, leader: None }
+    };
+    let routes = [route(0, [1, 2]), route(1 << 31, [1, 3])];
+    let with_room = |room_percent| Quotas { room_percent, notes_makers: true, ..Quotas::default() };
+    let (mut leader, mut follower) = (with_room(60), with_room(5));
+    let rooms = |quotas: &Quotas| routes.each_ref().map(|it| quotas.of(it.group, &routes).room_percent);
+
+    let LaneMessage::Room(_, percent) = follower.announce(Now::ZERO, &routes[..1])[&NodeId(1)] else {
+        panic!("the leader is not told")
+    };
+    leader.hear(Now::ZERO, NodeId(2), percent);
+    assert_eq!(rooms(&leader), [5, 60]);
+    leader.others.tick(Duration::from_secs(1));
+    assert_eq!(rooms(&leader), [60, 60]);
+    assert!(with_room(101).announce(Now::ZERO, &routes).is_empty());
 }
