@@ -26,6 +26,8 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | Claims outlast 10 s in `slow-survivor` at 20,000 a second, and requests go unanswered on crowded cores. | [entry](decisions/lines.md) |
+| Twins of a node that only validates both go on, and payments through them wait for seconds. A tester has shown it. | `multiraft/src/replica/supersede.rs` |
+| A follower that is cut from its leader raises `awaiting_witnesses`, though its shard commits. | [entry](fixed-bugs/cut-link-stops-repairs.md) |
 | Very many scattered old statuses are told `rate_limited`. | [entry](fixed-bugs/many-old-statuses-at-one-lane.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
@@ -34,8 +36,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | test | what would restore it |
 | --- | --- |
-| The simulator runs only format 26. | Play some seeds at 25. |
-| A sixth of all storms may be excused, where 657d967a allowed a hundredth. | Keep the old bound for storms in which not every replica may forget. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
 | `with_no_archive_and_no_disk_…` bears 30 s of `overloaded`. | Ask again only after a try of 2.5 s. |

@@ -258,6 +258,7 @@
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Python's `Index.refund` could repeat a refund that a restore had lost](python-repeated-a-lost-refund.md)
 - [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
+- [The quota of coins went by the leader's memory alone](quota-ignores-followers.md)
 - [A token's quota of coins was miscounted both ways](quota-of-coins-miscounts.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)

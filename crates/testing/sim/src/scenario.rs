@@ -13,6 +13,8 @@ pub enum Scenario {
     Storm,
     /// A storm with the sizes, settings and rates of faults that this other seed draws.
     StormLike(u64),
+    /// A storm in a cluster that has not yet raised its format from this one.
+    StormInFormat(u16),
     /// Most faults are twins.
     Twins,
     /// Hostile clients, amid many moves, splits and horizons.
@@ -36,15 +38,20 @@ impl Scenario {
     pub fn run(self, seed: u64) -> SimReport {
         let storm = |rng: &mut SimRng| Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng);
         let draw = |rng: &mut SimRng| match self {
-            Self::Storm => storm(rng),
+            Self::Storm | Self::StormInFormat(_) => storm(rng),
             Self::StormLike(other) => storm(&mut SimRng::new(other)),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
             Self::Attack(attack) => attack.mix(rng),
             Self::WitnessedAttack(attack) => attack.mix(rng),
         };
-        judge(seed, World::new(seed, draw), |world| match self {
-            Self::Storm | Self::StormLike(_) | Self::Twins => world.play(),
+        let mut world = World::new(seed, draw);
+        if let Self::StormInFormat(format) = self {
+            world.genesis.format = format;
+            world.servers.iter_mut().for_each(|it| it.view = world.genesis.view());
+        }
+        judge(seed, world, |world| match self {
+            Self::Storm | Self::StormInFormat(_) | Self::StormLike(_) | Self::Twins => world.play(),
             Self::Hostile => {
                 world.workload.turn_hostile();
                 world.play();

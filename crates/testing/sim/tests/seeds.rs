@@ -112,6 +112,13 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     // Two runs in seven let every replica forget, and fewer than half of those lose an entry.
     let excused = report.lost_majorities as u64;
     assert!(6 * excused <= report.seeds, "{excused} runs were excused from making progress");
+    let others = excused - report.lost_by_design as u64;
+    assert!(100 * others <= report.seeds, "{others} runs were excused though only a minority forgets");
+}
+
+#[test]
+fn the_promises_hold_before_the_format_is_raised() {
+    assert_eq!(run_all(0..50, 1, |seed| Scenario::StormInFormat(25).run(seed)).failures, []);
 }
 
 #[test]
