@@ -5,10 +5,12 @@ use tollgate_multiraft::{ReplicaTuning, disk::Disk};
 use crate::cluster::{Cluster, short_logs};
 use crate::process::SHARD;
 
-/// `a` elects both others in one term. The log of `c` ends in w and its first entry. At that position `b` commits x.
+/// `a` elects both others in one term. The log of `c` ends in v, w and its first entry. `b` commits its own first entry, x and
+/// the note that `c` is absent, so that both logs end at one position.
 fn twice_written(tuning: ReplicaTuning) -> Cluster {
     let mut cluster = Cluster::form_with(3, tuning);
     let old = cluster.image('a');
+    cluster.store("v", ['a', 'c'], "");
     cluster.store("w", ['a', 'c'], "");
     cluster.restart('a');
     cluster.elect('c', 'a');
@@ -20,6 +22,8 @@ fn twice_written(tuning: ReplicaTuning) -> Cluster {
     cluster.commit("x");
     cluster.run(1.0);
     assert_eq!(cluster.term('b'), cluster.term('c'));
+    let committed = cluster.status('b', SHARD).unwrap().applied;
+    assert_eq!(cluster.at('c').disk.stored().unwrap()[0].last_index, Some(committed));
     cluster
 }
 
@@ -54,8 +58,16 @@ fn neither_a_snapshot_nor_a_heartbeat_commits_by_position() {
     let old = cluster.memory('c');
     cluster.heal();
     cluster.until(c_has_x);
-    cluster.run(0.5);
+    // With the note that `c` is back, heartbeats would commit beyond its old log, which shows without any hash.
+    let lose_appends = |cluster: &mut Cluster| {
+        cluster
+            .in_flight
+            .retain(|(_, to, packet)| *to != 'c' || !format!("{packet:?}").contains("MsgAppend"));
+        false
+    };
+    cluster.reaches(0.5, lose_appends);
     cluster.revert('c', old);
+    cluster.reaches(0.5, lose_appends);
     cluster.until(c_has_x);
 }
 
