@@ -159,8 +159,7 @@ async fn start(
     }
 
     let cluster = ClusterId { ledger: join_info.genesis.ledger.id, epoch: join_info.genesis.epoch };
-    let waiting = || Starting::serve(config, &identity, &api_listener, api_runtime.handle());
-    let revoked = crate::removals::learn(config, &identity, (cluster, &join_info.view), waiting).await?;
+    let revoked = crate::removals::learn(config, &identity, (cluster, &join_info.view)).await?;
     if revoked.contains(&identity.certificate().name) {
         process::die(crate::upkeep::REMOVED);
     }

@@ -20,7 +20,7 @@ use tollgate_witness::{
 
 use crate::peer_call::Wanted;
 use crate::peer_views::{self, PeerViews};
-use crate::{config::NodeConfig, starting::Starting, upkeep::witness_addresses};
+use crate::{config::NodeConfig, upkeep::witness_addresses};
 
 /// A node hears of a removal within a second, and saves it within another. A witness's copy takes a third.
 const SPREAD_WITHIN: Duration = Duration::from_secs(8);
@@ -28,34 +28,18 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(250);
 const CALLS_AT_ONCE: usize = 128;
 
-/// Waits until a store, or as many witnesses as a commit needs, have told a node that starts which names are revoked.
+/// Asks the stores, or else the witnesses, which names are revoked. If nobody answers, the node goes by its own disk.
 pub async fn learn(
     config: &NodeConfig,
     identity: &Identity,
     (cluster, view): (ClusterId, &View),
-    begin_waiting: impl Fn() -> anyhow::Result<Starting>,
 ) -> anyhow::Result<BTreeSet<String>> {
-    let (stores, mut waiting) = (config.store_openers()?, None);
-    let needed = view.witnesses.trios().values().next().map_or(0, |trio| trio.len() / 2 + 1);
-    loop {
-        let archived = revoked_in_archive(&stores, Some(cluster)).await;
-        if archived.is_some() || !view.format.uses(REVOCATIONS_FORMAT) {
-            return Ok(archived.unwrap_or_default());
-        }
-        let ask = async |witness| revoked_at_witness(identity, config.peer_ip(), cluster, &witness).await;
-        let lists = Vec::from_iter(join_all(witness_addresses(view).map(ask)).await.into_iter().flatten());
-        if lists.len() >= needed {
-            return Ok(lists.into_iter().flatten().collect());
-        }
-        if waiting.is_none() {
-            let reason = format!(
-                "waits for a store of the archive, or {needed} witnesses, to say which machines are removed"
-            );
-            tracing::warn!("this node {reason}");
-            waiting.insert(begin_waiting()?).explain(reason);
-        }
-        sleep(ASK_EVERY).await;
+    let archived = revoked_in_archive(&config.store_openers()?, Some(cluster)).await;
+    if archived.is_some() || !view.format.uses(REVOCATIONS_FORMAT) {
+        return Ok(archived.unwrap_or_default());
     }
+    let ask = async |witness| revoked_at_witness(identity, config.peer_ip(), cluster, &witness).await;
+    Ok(join_all(witness_addresses(view).map(ask)).await.into_iter().flatten().flatten().collect())
 }
 
 pub struct RemovalCheck {

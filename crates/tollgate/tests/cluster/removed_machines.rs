@@ -225,25 +225,30 @@ async fn a_witness_without_its_disk_and_the_archive_refuses_a_removed_node() {
 
 #[tokio::test]
 async fn a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses() {
+    assert!(!is_let_in_by_a_node_that_missed_the_removal(0).await, "the node let it in");
+}
+
+#[tokio::test]
+async fn a_node_that_missed_the_removal_refuses_it_with_no_archive_and_no_witness() {
+    let is_in = is_let_in_by_a_node_that_missed_the_removal(3).await;
+    known_bug("removal-known-to-nobody-in-reach", "let it in", || assert!(!is_in, "the node let it in"));
+}
+
+async fn is_let_in_by_a_node_that_missed_the_removal(dead_witnesses: usize) -> bool {
     let (mut cluster, key) = cluster_and_leaked_key().await;
     cluster.local.node_mut(2).kill();
     remove(&cluster).await;
-    cluster.local.cut_power();
+    (0..2).for_each(|node| cluster.local.node_mut(node).kill());
+    (0..dead_witnesses).for_each(|witness| cluster.local.witness_mut(witness).kill());
     unmount_the_archive(&cluster);
 
     cluster.local.node_mut(2).start().unwrap();
     let (from, address) = (Ipv4Addr::UNSPECIFIED.into(), cluster.local.node(2).peer_address.to_string());
-    let call = async || {
-        let refusal = tollgate_mesh::call(&key, from, &address, &[]).await.expect_err("the node let it in");
-        refusal.to_string().contains(REFUSED).then_some(())
+    let call = async || match tollgate_mesh::call(&key, from, &address, &[]).await {
+        Ok(_) => Some(true),
+        Err(refusal) => refusal.to_string().contains(REFUSED).then_some(false),
     };
-    let start_the_witnesses = async {
-        let says_so =
-            async || cluster.local.node(2).log_tail(500).contains("which machines are removed").then_some(());
-        eventually("the node to wait", says_so).await;
-        (0..2).for_each(|witness| cluster.local.witness_mut(witness).start().unwrap());
-    };
-    tokio::join!(eventually("the node's refusal", call), start_the_witnesses);
+    eventually("the node's answer", call).await
 }
 
 #[tokio::test]

@@ -119,6 +119,56 @@ async fn a_follower_that_restarts_while_the_archive_is_down_goes_on_where_it_was
 }
 
 #[tokio::test]
+async fn a_follower_that_has_missed_payments_does_not_wait_for_the_archive_that_has_them() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let mut follower = follow(&cluster);
+    eventually("a cursor", async || Tails::read_cursors(&standby(&cluster)).await.ok()?.pop()).await;
+    follower.kill().await.unwrap();
+    cluster.coins(32).await;
+    cluster.wait_until_archived().await;
+
+    cluster.swap_stores_with_empty_ones();
+    let unarchived = cluster.coins(8).await;
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &[unarchived, cluster.coins(8).await].concat()).await;
+}
+
+#[tokio::test]
+async fn a_follower_says_when_it_is_behind_and_keeps_what_its_store_refused() {
+    let cluster = unarchived(1).await;
+    let files = cluster.local.dir().join(format!("standby/tails/{}/000000", cluster.ledger.id));
+    fs::create_dir_all(files.parent().unwrap()).unwrap();
+    fs::write(&files, "a file where its folder belongs").unwrap();
+    let (mut follower, coins) = (follow(&cluster), cluster.coins(8).await);
+    wait_until_logged(&cluster, "is behind: its store has not confirmed a write").await;
+
+    follower.kill().await.unwrap();
+    fs::remove_file(files).unwrap();
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &coins).await;
+}
+
+#[tokio::test]
+async fn a_follower_goes_on_in_a_restored_cluster_with_one_store_down() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let mut follower = follow(&old);
+    wait_until_stored(&old, 0, &old.coins(8).await).await;
+    wait_until_logged(&old, "is up to date").await;
+    let stores = old.local.archive_dirs();
+    wait_until_archived(&stores).await;
+    follower.kill().await.unwrap();
+    old.local.kill_all();
+
+    let plan = Plan::make(old.local.dir(), "--retire --follower standby");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    wait_until_archived(&stores).await;
+    fs::rename(&stores[1], stores[1].with_extension("away")).unwrap();
+    fs::rename(old.local.dir().join("standby"), new.local.dir().join("standby")).unwrap();
+    let _follower = follow(&new);
+    wait_until_stored(&new, 1, &new.coins(8).await).await;
+}
+
+#[tokio::test]
 async fn a_follower_that_has_missed_a_split_needs_no_archive() {
     let cluster = TestCluster::start_as(Spec { shards: Some(1), ..spec(1) }).await;
     let before = cluster.shards().await;
