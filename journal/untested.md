@@ -1,17 +1,21 @@
 # Suspected faults that have no test yet
 
-Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get one, and then an entry among the [open bugs](open-bugs/README.md).
+Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. [A patch](script-patches/open-finds.patch) has the latest of their scripts, as they wrote them. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
 ## Wrong answers and lost data
 
 | fault | more |
 | --- | --- |
+| A backup with unarchived payments starts and uploads them, the newest disks upload later ones, and the operator restores. The feed then believes the false watermark, and fails or omits acks. A tester has shown both. | `FeedPlace::advance`; perhaps also `closing_batch` and `skip_until` |
+| Witnesses have stopped nodes that run on clones, and one true store is away for 8 s. "Cannot tell" lifts the denial, and the nodes trim. A tester has shown it. | `archiver/src/clones.rs` |
+| `move-archive` passes `watermark` files and notes that are filled with zeros. A tester has shown it. | `file_lacking_in` |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security
 
 | fault | more |
 | --- | --- |
+| A witness that has yet to learn of removals takes a removed node's `NoteRotation`, `RequireFormat` and `Remind`. | `Desk::screen` |
 | A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
 | A node that is paused with both its clocks serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
 
@@ -19,6 +23,9 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
+| Witnesses that start on stores which a restore has left behind copy their marks there. On the right stores, the cluster then waits until those are copied over. A tester has shown it. | `witness/src/copies.rs` |
+| A drain stalls if a shard's leader is cut from the new node. A node that is cut from the directory's leader passes for down if it is slow, or if that leader leads all its groups. A tester has shown both. | [entry](fixed-bugs/cut-link-stops-repairs.md) |
+| `ledger_time_wrong` leaves the ten minutes of doubt out of its estimate. | `lane/src/clocks.rs` |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | After the stores were unmounted for 15 s, a false `archive_damaged` can last over 100 s, since each round clears one fault. A tester has seen it. | `archiver/src/verify.rs` |
@@ -36,6 +43,10 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | test | what would restore it |
 | --- | --- |
+| `was_lost_in_turn` counts a node as a loser even after it has synced the entry again. | Forget the loss in `synced`, and test that. |
+| The scene of the narrow link is played once, and that of the follower's read-back is now a unit test. | Play both four times. |
+| `nodes_join_a_small_cluster_with_slow_disks` plays 33 seeds, and the first eight seeds of the rings are not asserted. | Play 400, and assert those. |
+| The index's tests of backups delete lockers only at starts. | Also delete them before rows are put back. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
 | `with_no_archive_and_no_disk_…` bears 30 s of `overloaded`. | Ask again only after a try of 2.5 s. |
