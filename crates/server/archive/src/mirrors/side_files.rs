@@ -154,7 +154,7 @@ impl Archive {
             return Ok(Some((file, Some(watermark))));
         } else if name.ends_with(".disk") {
             frame::decode::<u64>(name, self.ledger(), &file)?;
-        } else if name.starts_with(&notes::folder(self.epoch().number)) {
+        } else if name.starts_with(&(notes::folder(self.epoch().number) + "/")) && name.ends_with(".json") {
             decode_json::<IgnoredAny>(name, Some(self.ledger()), &file)?;
         } else if name.starts_with(upgrade::NOTES) {
             frame::decode::<Vec<u8>>(name, self.ledger(), &file)?;
