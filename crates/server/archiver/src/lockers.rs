@@ -22,7 +22,7 @@ impl Archiver {
             .ok()?
     }
 
-    /// See [`tollgate_archive::Locker::put`].
+    /// See `Locker::put` in [`tollgate_archive`].
     pub async fn write_locker(
         &self,
         locker: u128,
