@@ -43,9 +43,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | test | what would restore it |
 | --- | --- |
-| `was_lost_in_turn` counts a node as a loser even after it has synced the entry again. | Forget the loss in `synced`, and test that. |
 | The scene of the narrow link is played once, and that of the follower's read-back is now a unit test. | Play both four times. |
-| `nodes_join_a_small_cluster_with_slow_disks` plays 33 seeds, and the first eight seeds of the rings are not asserted. | Play 400, and assert those. |
 | The index's tests of backups delete lockers only at starts. | Also delete them before rows are put back. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |

@@ -21,7 +21,7 @@ pub struct RaftChecker {
     forgetful: Forgetful,
     /// The groups that have ever been without a majority of disks that remember, and their new shards.
     overstepped: BTreeSet<GroupId>,
-    /// Who has lost each entry after syncing it, while nobody had applied it.
+    /// Who has lost each entry after syncing it, while nobody had applied it, and has not synced it again.
     lost_unapplied: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// Nodes with two running processes, neither of which holds everything that the node has acknowledged.
@@ -79,6 +79,9 @@ impl RaftChecker {
 
     pub fn synced(&mut self, node: NodeId, group: GroupId, Position { term, index }: Position) {
         self.synced.entry((group, index, term)).or_default().insert(node);
+        if let Some(losers) = self.lost_unapplied.get_mut(&(group, index, term)) {
+            losers.remove(&node);
+        }
     }
 
     /// Whether the node has ever synced this entry.
@@ -223,5 +226,37 @@ impl GroupRecord {
         if self.stale.get_mut(&replica).is_some_and(|goal| applied >= *goal.get_or_insert(self.applied)) {
             self.stale.remove(&replica);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_has_synced_an_entry_again_has_not_lost_it() {
+        let (group, position) = (GroupId::DIRECTORY, Position { term: 1, index: 2 });
+        let nodes = [1, 2, 3].map(NodeId);
+        let route = Route {
+            group,
+            range: IdRange::ALL,
+            membership: Membership::founding(nodes),
+            term: 1,
+            leader: None,
+        };
+        let mut checker = RaftChecker::default();
+        checker.advance(&route, 1);
+        let mut lose_in_turn = |node, syncs_again| {
+            checker.synced(node, group, position);
+            assert!(checker.try_to_lose_data(node));
+            if syncs_again {
+                checker.synced(node, group, position);
+            }
+            checker.groups.get_mut(&group).unwrap().stale.clear();
+            checker.was_lost_in_turn(group, position)
+        };
+        assert!(!lose_in_turn(nodes[0], true));
+        assert!(!lose_in_turn(nodes[1], false));
+        assert!(lose_in_turn(nodes[0], false));
     }
 }

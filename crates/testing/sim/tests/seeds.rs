@@ -150,7 +150,7 @@ fn a_seed_replays_exactly() {
 /// Any change to the core gives a seed another course, so this and the next test try many storms with the settings of one that failed.
 #[test]
 fn nodes_join_a_small_cluster_with_slow_disks() {
-    assert_eq!(run_all(0..33, 1, |seed| Scenario::StormLike(70042868).run(seed)).failures, []);
+    assert_eq!(run_all(0..400, 4, |seed| Scenario::StormLike(70042868).run(seed)).failures, []);
 }
 
 #[test]

@@ -108,6 +108,12 @@ fn copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks() {
     assert!(200 * late < times.len(), "{late} of {} were late", times.len());
 }
 
+#[test]
+fn the_first_seeds_of_rings_are_decided_in_time_around_a_death() {
+    let longest = (0..8).into_par_iter().flat_map(times_around_a_death).max();
+    assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
+}
+
 /// Few seeds show the bug, and it stops at the first.
 #[test]
 fn rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses() {
