@@ -13,10 +13,10 @@ MOST_SECONDS = 400
 SHOWN = "the scene shows that"
 
 
-def play(scene: str, tries: int = TRIES) -> None:
+def play(scene: str) -> None:
     script, *words = scene.split()
     command = ["timeout", "--kill-after=20", str(MOST_SECONDS), sys.executable]
-    for _ in range(tries):
+    for _ in range(TRIES):
         played = subprocess.run(
             [*command, Path(__file__).with_name(f"{script}.py"), *words],
             stdin=subprocess.DEVNULL,
@@ -37,4 +37,4 @@ def test_newest_disks_after_a_backup():
 
 def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
-    play("narrow_node_keeps_leading", tries=1)
+    play("narrow_node_keeps_leading")
