@@ -50,3 +50,19 @@ func TestAWaitSaysThatAnIndexFromAnExportMayLackThePayment(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitThatEndsDuringItsFirstPollSaysSoToo(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("wait_for_match") == "true" {
+			cancel()
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, `{"payments": [], "complete_until_us": "9", "start_us": "7"}`)
+	}))
+	defer server.Close()
+	_, err := must(NewIndex(Config{IndexURLs: []string{server.URL}})).WaitForInvoice(ctx, PaymentRequest{})
+	if _, isEarlier := errors.AsType[*MaybePaidEarlierError](err); !isEarlier {
+		t.Error(err)
+	}
+}

@@ -129,7 +129,8 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 		if hasPlace {
 			transport = x.waits
 		}
-		query.Set("wait_for_match", strconv.FormatBool(hasPlace))
+		// The first answer comes at once, so that even a short wait learns where the index began.
+		query.Set("wait_for_match", strconv.FormatBool(hasPlace && query.Has("from")))
 		seen, err := visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
 			if string(entry.Reference) == request.Reference && entry.Change == 0 && entry.Received >= max(1, request.Amount) {
 				paid = &entry

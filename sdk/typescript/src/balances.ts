@@ -102,7 +102,8 @@ export class Index {
     let startUs = 0n;
     for (;;) {
       const hasPlace = ++this.#waiting <= MAX_OPEN_CALLS;
-      query.wait_for_match = String(hasPlace);
+      // The first answer comes at once, so that even a short wait learns where the index began.
+      query.wait_for_match = String(hasPlace && "from" in query);
       try {
         for await (const page of pages(hasPlace ? this.#waits : this.#questions, address, query, options)) {
           const paid = page.payments.map(readEntry).find(settles);

@@ -42,3 +42,13 @@ for (const [start_us, expected] of [
     await assert.rejects(index.waitForInvoice(request, { signal: wait.signal }), expected);
   });
 }
+
+test("a wait that ends during its first poll knows where the index began", async (t) => {
+  const [ledger, wait] = ["00".repeat(16), new AbortController()];
+  const index = await indexAt(t, ({ url = "" }, response) => {
+    if (url.includes("wait_for_match=true")) wait.abort();
+    else response.end(JSON.stringify({ ledger, payments: [], complete_until_us: "9", start_us: "7" }));
+  });
+  const ended = index.waitForInvoice({ ledger, address: shop, reference: "a" }, { signal: wait.signal });
+  await assert.rejects(ended, { name: "MaybePaidEarlierError" });
+});
