@@ -46,6 +46,7 @@
 - [A merge undid a loaded dump or a removal by 1.0.0, and an old disk of 1.0.0 undid a new secret](copies-undid-edits-of-hooks.md)
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
+- [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
 - [One cut link still stopped repairs](cut-link-stops-repairs.md)
@@ -271,6 +272,7 @@
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
 - [`node rebuild` amid a move removed one of two survivors](rebuild-removes-a-survivor.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
+- [A till refused a coin that another till's receipt had spent](receipt-spends-an-unreceived-coin.md)
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [Without a complete search, `receive` took a payment that another program had refunded](receive-missed-a-refund.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
@@ -358,6 +360,7 @@
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
 - [Clients that share a proxy's connection were evicted together](shared-proxy-connection.md)
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
+- [In Go and TypeScript, a short wait for an invoice did not say that the index began from an export](short-wait-ignored-the-export.md)
 - [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)

@@ -10,7 +10,7 @@
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
 - [Clones of every store pass for the archive, if the witnesses use them too](clones-of-every-store.md)
-- [After `restore --cover`, a refund whose coin was covered can be made again](covered-refund-is-repeated.md)
+- [After `restore --cover`, a copy that never saw a covered payment can repeat it](cover-forgets-a-reference.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
@@ -21,7 +21,6 @@
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
-- [A till refuses a coin that another till's receipt has spent](receipt-spends-an-unreceived-coin.md)
 - [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)

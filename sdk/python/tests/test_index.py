@@ -154,6 +154,18 @@ def test_nothing_is_refunded_while_a_lost_refund_can_return(
     assert index.refund(paid).outputs[0].amount == 30
 
 
+def test_a_refund_that_a_cover_may_have_paid_is_not_made_again(
+    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
+    (paid,), read, restore = index.history(shop.address), httpx.Response.json, {"lost_until_us": 1}
+    monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | restore)
+    assert index.refund(paid, to=SecretKey.generate().address).outputs[0].amount == 30
+    restore["is_possible"] = True
+    with pytest.raises(ValueError, match="may be a refund"):
+        index.refund(paid)
+
+
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     cluster.mint(shop, 1000)

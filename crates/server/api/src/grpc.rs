@@ -20,7 +20,9 @@ use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
-use crate::{Caller, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup};
+use crate::{
+    Caller, CoverQuestion, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup,
+};
 
 const HEALTH_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The largest payment, and its framing.
@@ -244,6 +246,17 @@ impl Tollgate for Grpc {
         let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
         let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
         Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner))?))
+    }
+
+    async fn get_cover(&self, request: Request<v1::CoverRequest>) -> GrpcResult<v1::Cover> {
+        let (caller, asked) = (self.payer_or_reader(&request)?, request.get_ref());
+        let owners = asked.owners.iter().map(|it| it[..].try_into().map(PublicKey)).collect::<Result<_, _>>();
+        let question = CoverQuestion {
+            payment: payment_id(&asked.payment_id)?,
+            owners: owners.map_err(|_| Status::invalid_argument("an owner is 32 bytes"))?,
+            refund_up_to: asked.refund_up_to,
+        };
+        or_retry(self.service.is_covered(caller, question).await.map(|is_covered| v1::Cover { is_covered }))
     }
 
     async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {

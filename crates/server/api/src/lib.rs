@@ -27,7 +27,7 @@ pub use anonymous::AnonymousConnection;
 pub use auth::{Caller, Denied, bearer_token, require};
 pub use error::ApiError;
 pub use server::{ApiServer, Limits};
-pub use service::{JointStreams, LockerCall, LockerReply, RecordRead, Replier, Service};
+pub use service::{CoverQuestion, JointStreams, LockerCall, LockerReply, RecordRead, Replier, Service};
 pub use tollgate_proto::LAST_RESORT_SLOWNESS_US;
 pub use tollgate_proto::Tag;
 pub use tollgate_proto::v1::{Reservation, Watermark};

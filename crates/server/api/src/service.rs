@@ -123,6 +123,11 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
+    /// `None` means "retry".
+    fn is_covered(&self, _caller: Caller, _question: CoverQuestion) -> BoxFuture<'_, Option<bool>> {
+        Box::pin(async { Some(false) })
+    }
+
     fn has_rate_limit(&self, _caller: Caller) -> bool {
         false
     }
@@ -146,6 +151,13 @@ pub trait Service: Send + Sync + 'static {
     fn accepted_here(&self, _caller: Caller, _payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
         Box::pin(async { None })
     }
+}
+
+/// The fields of `CoverRequest`, which `tollgate.proto` describes.
+pub struct CoverQuestion {
+    pub payment: PaymentId,
+    pub owners: Vec<PublicKey>,
+    pub refund_up_to: u64,
 }
 
 /// The actions of `UseLocker`, which `tollgate.proto` describes.

@@ -105,6 +105,11 @@ impl Archiver {
         )
     }
 
+    /// This epoch and all before it. `None` until a store has answered.
+    pub fn epochs(&self) -> Option<&[tollgate_archive::Epoch]> {
+        self.archive.stores.stores().iter().find_map(Mirror::opened).map(|it| it.lineage())
+    }
+
     pub fn figures(&self) -> ArchiveFigures {
         self.archive.health.figures()
     }

@@ -385,6 +385,7 @@ impl<'a> Parts<'a> {
         let holes = self.genesis.restored.iter().flat_map(|it| &it.losses.holes);
         let service = PublicService {
             last_lost_expiry: holes.map(|it| it.last_expiry).max().unwrap_or_default(),
+            has_cover: self.genesis.restored.as_ref().is_some_and(|it| !it.losses.barred.is_empty()),
             ledger: self.genesis.signing_ledger(),
             role: self.config.role,
             view: self.view.subscribe(),

@@ -25,6 +25,7 @@ mod bad_link;
 mod catching_up;
 pub mod config;
 mod confirmation;
+mod covers;
 mod data_dir;
 mod first_data;
 mod footprint;

@@ -8,7 +8,8 @@ use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
 use tollgate_api::{
-    Caller, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service, Watermark,
+    Caller, CoverQuestion, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service,
+    Watermark,
 };
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_archiver::{Archiver, find_record, locate_here, read_record};
@@ -28,6 +29,8 @@ use crate::upkeep::mesh_members;
 pub struct PublicService {
     pub ledger: Ledger,
     pub last_lost_expiry: Expiry,
+    /// Whether any restore has covered a coin.
+    pub has_cover: bool,
     pub role: NodeRole,
     pub view: watch::Receiver<Arc<View>>,
     pub progress: Arc<Progress>,
@@ -163,6 +166,13 @@ impl Service for PublicService {
                 ShardReply::Expired => Some(Reservation::default()),
                 _ => None,
             }
+        })
+    }
+
+    fn is_covered(&self, caller: Caller, question: CoverQuestion) -> BoxFuture<'_, Option<bool>> {
+        Box::pin(async move {
+            self.admit_look_up(caller).then_some(())?;
+            Some(self.has_cover && crate::covers::answer(&self.archiver, caller.client, question).await?)
         })
     }
 

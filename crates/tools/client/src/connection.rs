@@ -92,6 +92,14 @@ impl Connection {
         Ok(self.grpc.clone().get_access(self.request(request)).await?.into_inner())
     }
 
+    /// A node of release 1.0.0 tells of no cover.
+    pub(crate) async fn is_covered(&self, request: v1::CoverRequest) -> Result<bool, ConnectionError> {
+        match self.grpc.clone().get_cover(self.request(request)).await {
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(false),
+            reply => Ok(reply?.into_inner().is_covered),
+        }
+    }
+
     pub(crate) async fn use_locker(
         &self,
         request: v1::LockerRequest,

@@ -1,7 +1,7 @@
 //! Reading whole payments back from the ledger, however old they are.
 
-use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
-use tollgate_proto::v1::{Access, AccessRequest, LockerReply, LockerRequest, access::Level};
+use tollgate_payment::{Amount, CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
+use tollgate_proto::v1::{Access, AccessRequest, CoverRequest, LockerReply, LockerRequest, access::Level};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -54,6 +54,37 @@ impl Client {
         let token_sha256 = token_sha256.map(Vec::from).unwrap_or_default().into();
         let request = &AccessRequest { token_sha256, owner: owner.0.to_vec().into() };
         self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
+    }
+
+    /// Whether a restore has lost the payment, and covered a coin that it gave to one of the `payees`, who has so had the money.
+    pub async fn is_covered(
+        &self,
+        id: PaymentId,
+        payees: impl IntoIterator<Item = PublicKey>,
+    ) -> Result<bool, Error> {
+        self.ask_about_cover(id, Vec::from_iter(payees), 0).await
+    }
+
+    /// Whether a restore has covered a coin that may be a refund of this accepted payment, to a payer or to one of the `others`.
+    pub async fn may_have_covered_refund(
+        &self,
+        id: PaymentId,
+        paid: Amount,
+        others: impl IntoIterator<Item = PublicKey>,
+    ) -> Result<bool, Error> {
+        self.ask_about_cover(id, Vec::from_iter(others), paid.get()).await
+    }
+
+    async fn ask_about_cover(
+        &self,
+        id: PaymentId,
+        owners: Vec<PublicKey>,
+        refund_up_to: u64,
+    ) -> Result<bool, Error> {
+        let owners = owners.iter().map(|it| it.0.to_vec().into()).collect();
+        let request = &CoverRequest { payment_id: id.0.to_vec().into(), owners, refund_up_to };
+        self.persist(|at| async move { Ok(self.connection(at).await?.is_covered(request.clone()).await?) })
+            .await
     }
 
     /// Reads or writes the values that the archive keeps for this token.

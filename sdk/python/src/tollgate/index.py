@@ -145,7 +145,8 @@ class Index:
 
         It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
         the payment. Two refunds that are made before either is accepted spend a common coin, so one is rejected.
-        After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return.
+        After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return,
+        and `ValueError` if a coin that the restore has covered may be a refund of the payment.
         """
         # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
         is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
@@ -157,7 +158,7 @@ class Index:
         coins = self.coins(paid.address)
         anchors = self._anchors(paid, coins)
         # A whole ID would not fit.
-        reference, left = f"refund:{paid.id[:56]}", paid.received
+        reference, left, until_us = f"refund:{paid.id[:56]}", paid.received, 0
         for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
             if int(page["start_us"]) > paid.timestamp_us:
                 raise RequestError("the index began after that payment, so it may lack its refunds")
@@ -173,6 +174,9 @@ class Index:
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
         payee = Output.to(paid.counterparties[0] if to is None else to, amount)
+        sale = {"payment": paid.id, "received": paid.received, "to": to}
+        if until_us and self._get(paid.address, "covered-refund", sale)["is_possible"]:
+            raise ValueError("a restore has covered a coin that may be a refund of that payment")
         inputs = list(anchors)
         if (missing := amount - sum(coin.amount for coin in anchors)) > 0:
             inputs += choose_coins(set(coins) - anchors, missing)

@@ -327,10 +327,19 @@ async fn a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_c
 async fn a_coin_that_another_tills_receipt_has_spent_is_received() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
-    let ([gift, _], till) = (bob.pay(&shop.address("new"), 70), shop.copy("till", ""));
-    let [sale, _] = bob.pay(&shop.address("address --invoice a"), 30);
-    shop.run(&format!("receive {sale} --invoice a --deadline 90"));
-    known_bug("receipt-spends-an-unreceived-coin", "already spent", || {
-        _ = till.run(&format!("receive {gift} --deadline 90"))
+    let [gift, _] = bob.pay(&shop.address("new"), 70);
+    let [till, backup] = ["till", "backup"].map(|name| shop.copy(name, ""));
+    let sales = ["a", "b"].map(|invoice| {
+        let [sale, _] = bob.pay(&shop.address(&format!("address --invoice {invoice}")), 30);
+        shop.run(&format!("receive {sale} --invoice {invoice} --deadline 90"));
+        sale
     });
+    let receive = format!("receive {gift} --deadline 90");
+    till.run(&receive);
+    till.refuses(&receive, "no new payment");
+    for taken in sales {
+        till.refuses(&format!("receive {taken} --deadline 90"), "already spent");
+    }
+    shop.run(&format!("pay {} 130", bob.address("address")));
+    backup.refuses(&receive, "already spent");
 }

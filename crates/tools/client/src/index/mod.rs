@@ -159,7 +159,8 @@ impl Index {
         }
     }
 
-    /// How much the owner has refunded of the payment with this ID and timestamp.
+    /// How much the owner has refunded of the payment with this ID and timestamp. It leaves out
+    /// [covered refunds](crate::Client::may_have_covered_refund).
     pub async fn refunded(
         &self,
         owner: Address,

@@ -49,6 +49,14 @@ pub enum WalletError {
         "the ledger lacks the coin, and may have lost it in a restore; the payer must send the payment again"
     )]
     LostCoin,
+    #[error(
+        "a restore has lost payment {0}, but has covered its coin, so its payee has had the money; it is not to be paid again"
+    )]
+    Covered(PaymentId),
+    #[error(
+        "a restore has covered a coin that may be a refund of that payment; go by your own records, and use `tollgate wallet pay` for a refund that is still owed"
+    )]
+    MaybeRefunded,
     #[error("that key is not this ledger's issuer, which is {0}")]
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]

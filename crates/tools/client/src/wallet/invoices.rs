@@ -46,8 +46,14 @@ impl Wallet {
             match earlier.iter().filter(|it| it.outputs.contains(&payee)).max_by_key(|it| it.is_on_ledger) {
                 Some(paid) if paid.is_on_ledger => return Err(WalletError::AlreadyPaid(paid.id)),
                 Some(lost) => return Err(WalletError::MayReturn(lost.id)),
-                None => search.require()?,
+                None => {}
             }
+            for (gone, outputs) in self.ever_sent(request.reference()) {
+                if outputs.contains(&payee) && self.client.is_covered(gone, [payee.owner]).await? {
+                    return Err(WalletError::Covered(gone));
+                }
+            }
+            search.require()?;
             if self.rule_out_lost_payments().await? {
                 continue;
             }
@@ -72,6 +78,10 @@ impl Wallet {
     ) -> Result<(), WalletError> {
         self.last_received = None;
         let offer = self.look_up(coin, amount, invoice).await?;
+        if invoice.is_none() && !self.was_seen(&offer) {
+            // Another copy's receipt may have spent it as an anchor.
+            self.catch_up(self.client.timeouts.deadline).await?.require()?;
+        }
         self.refuse_unless_new(&offer, invoice)?;
         // An invoice's own key names it, so a payment to that needs no reference.
         let reference =
@@ -98,16 +108,18 @@ impl Wallet {
         };
 
         let mut lost = None;
-        for first in Vec::from_iter(self.received_for(invoice)) {
-            match self.client.status(first.payment).await? {
-                PaymentState::Accepted => {
-                    self.holdings.keep(offer.is_unspent.then_some(offer.coin));
-                    self.note_received(offer.coin, Some(invoice))?;
-                    return Err(WalletError::InvoiceTaken(first));
-                }
-                state if state.is_gone() => lost = Some(first),
+        for Input { coin: first, owner, .. } in Vec::from_iter(self.received_for(invoice)) {
+            let has_had_money = match self.client.status(first.payment).await? {
+                PaymentState::Accepted => true,
+                state if state.is_gone() => self.client.is_covered(first.payment, [owner]).await?,
                 _ => return Err(WalletError::MayReturn(first.payment)),
+            };
+            if has_had_money {
+                self.holdings.keep(offer.is_unspent.then_some(offer.coin));
+                self.note_received(offer.coin, Some(invoice))?;
+                return Err(WalletError::InvoiceTaken(first));
             }
+            lost = Some(first);
         }
         self.refuse_if_in_doubt()?;
         if offer.coin.owner != self.owner() && !self.was_offered(offer.coin) {
@@ -135,9 +147,9 @@ impl Wallet {
         self.save()
     }
 
-    pub(super) fn received_for(&self, invoice: &str) -> impl Iterator<Item = CoinId> {
+    pub(super) fn received_for(&self, invoice: &str) -> impl Iterator<Item = Input> {
         self.history().iter().filter_map(move |event| match event {
-            WalletEvent::Received { coin, invoice: Some(name) } if name == invoice => Some(coin.coin),
+            WalletEvent::Received { coin, invoice: Some(name) } if name == invoice => Some(*coin),
             _ => None,
         })
     }
@@ -165,12 +177,22 @@ impl Wallet {
         }
         // Only the receipts of the main key can show that no copy has received a coin which was spent when first seen.
         let is_provable = invoice.is_some() && offered.owner == self.owner();
-        let was_seen =
-            offer.is_unspent || self.holdings.found.contains(&offered.coin) || self.was_offered(offered);
-        if !is_provable && !was_seen {
+        if !is_provable && !self.was_seen(offer) && !self.was_only_an_anchor(offer) {
             return Err(WalletError::SpentOrMissing);
         }
         if is_known { Err(WalletError::NotNew) } else { Ok(()) }
+    }
+
+    fn was_seen(&self, offer: &Offer) -> bool {
+        offer.is_unspent || self.holdings.found.contains(&offer.coin.coin) || self.was_offered(offer.coin)
+    }
+
+    /// Such a coin counts as unspent, since the receipts that moved it are of other invoices than its own.
+    fn was_only_an_anchor(&self, offer: &Offer) -> bool {
+        let (trail, Some(parent)) = (&self.holdings.trail, &offer.parent) else { return false };
+        let own_key = str::from_utf8(parent.reference()).ok().map(|it| self.key.for_invoice(it).public());
+        trail.is_only_moved(offer.coin.coin)
+            && own_key.is_none_or(|key| trail.sent(&key.to_string()).next().is_none())
     }
 
     fn was_offered(&self, coin: Input) -> bool {
@@ -194,7 +216,15 @@ impl Wallet {
                 CoinState::Unspent(_) => unspent = Some(coin),
                 CoinState::SpentOrMissing => continue,
                 CoinState::NotFound => return Err(WalletError::NoSuchCoin),
-                CoinState::MaybeLost { .. } => return Err(WalletError::LostCoin),
+                CoinState::MaybeLost { for_good } => {
+                    let owners = candidates.iter().map(|it| it.owner);
+                    let is_covered = for_good && self.client.is_covered(id.payment, owners).await?;
+                    return Err(if is_covered {
+                        WalletError::Covered(id.payment)
+                    } else {
+                        WalletError::LostCoin
+                    });
+                }
             }
             break;
         }

@@ -318,6 +318,7 @@ impl Wallet {
                 self.forget(payment.input(position));
                 self.holdings.is_stale = true;
             }
+            Err(ref lost) if lost.is_maybe_lost() => self.refuse_if_covered(&payment).await?,
             Err(Error::Rejected(_)) => {}
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
         }
@@ -331,6 +332,22 @@ impl Wallet {
             Err(error) if error.is_maybe_lost() => Err(WalletError::Lost(payment.id())),
             Err(error) if error.is_expired() => Err(WalletError::Expired(payment.id())),
             outcome => Ok(outcome.map(|()| payment)?),
+        }
+    }
+
+    /// For the payment in doubt, once it is lost for good. If a payee has had the money, it must not be made again.
+    async fn refuse_if_covered(&mut self, lost: &Payment) -> Result<(), WalletError> {
+        let payees = BTreeSet::from_iter(lost.outputs().map(|it| it.owner).filter(|it| *it != self.owner()));
+        match self.client.is_covered(lost.id(), payees).await {
+            Ok(false) => Ok(()),
+            Ok(true) => {
+                let keys = self.keys();
+                self.holdings.trail.note_if_sent(&keys, lost);
+                self.in_doubt = None;
+                self.save()?;
+                Err(WalletError::Covered(lost.id()))
+            }
+            Err(open) => Err(WalletError::InDoubt(lost.id(), Some(open))),
         }
     }
 

@@ -83,6 +83,18 @@ impl Wallet {
 
     /// The wallet's payments with this reference, as of the last search, but for those that are lost for good.
     pub(super) async fn earlier(&self, reference: &str) -> Result<Vec<Earlier>, WalletError> {
+        let mut earlier = Vec::new();
+        for (id, outputs) in self.ever_sent(reference) {
+            let state = self.client.status(id).await?;
+            if !state.is_gone() {
+                earlier.push(Earlier { id, outputs, is_on_ledger: state == PaymentState::Accepted });
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// The same, with those that are lost for good.
+    pub(super) fn ever_sent(&self, reference: &str) -> BTreeMap<PaymentId, Vec<Output>> {
         let fed = self.holdings.trail.sent(reference).map(|(id, outputs)| (*id, outputs.clone()));
         let recorded = self.history().iter().filter_map(|event| match event {
             WalletEvent::Sent { id, reference: own, coins } if own == reference => {
@@ -90,14 +102,7 @@ impl Wallet {
             }
             _ => None,
         });
-        let (known, mut earlier) = (BTreeMap::from_iter(fed.chain(recorded)), Vec::new());
-        for (id, outputs) in known {
-            let state = self.client.status(id).await?;
-            if !state.is_gone() {
-                earlier.push(Earlier { id, outputs, is_on_ledger: state == PaymentState::Accepted });
-            }
-        }
-        Ok(earlier)
+        fed.chain(recorded).collect()
     }
 
     /// Pays from the anchor, and other coins as needed. `None` means that it must search and decide again.

@@ -22,6 +22,9 @@ pub(super) struct Trail {
     /// The ranks of those that are heirs.
     #[serde(default)]
     inherited: BTreeMap<CoinId, Rank>,
+    /// For those that only receipts have made, the coin with which they began.
+    #[serde(default)]
+    origins: BTreeMap<CoinId, CoinId>,
     /// The epoch of the last complete search.
     pub complete_in: Option<u32>,
     /// This folder's accepted payments since then, oldest first. The feed may have shown some of them too.
@@ -106,9 +109,17 @@ impl Trail {
         let Step { spent, heir } = Step::of(keys, payment);
         let lowest = spent.iter().filter_map(|it| self.rank(*it)).min();
         self.inherited.extend(heir.map(|it| it.coin).zip(lowest));
+        if keys.is_receipt(payment) {
+            // A receipt pays each input to the output at the same place.
+            for (input, output) in payment.inputs().zip(payment.coins()) {
+                let origin = *self.origins.get(&input.coin).unwrap_or(&input.coin);
+                self.origins.extend((input.amount == output.amount).then_some((output.coin, origin)));
+            }
+        }
         for coin in &spent {
             self.unspent.remove(coin);
             self.inherited.remove(coin);
+            self.origins.remove(coin);
         }
         for Input { coin, owner, amount } in payment.coins().filter(|coin| coin.owner == keys.main()) {
             self.unspent.insert(coin, (timestamp_us, Output { owner, amount }));
@@ -121,6 +132,11 @@ impl Trail {
         if let Some(reference) = reference.filter(|it| !it.is_empty() && keys.made(payment)) {
             self.sent.entry(reference.into()).or_default().insert(payment.id(), payment.outputs().collect());
         }
+    }
+
+    /// Whether receipts have given the coin a new ID, and nothing else has spent it.
+    pub fn is_only_moved(&self, coin: CoinId) -> bool {
+        self.origins.values().any(|it| *it == coin)
     }
 
     fn rank(&self, coin: CoinId) -> Option<Rank> {
