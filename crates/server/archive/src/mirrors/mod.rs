@@ -336,6 +336,15 @@ impl Mirrors {
         self.on_first(|store| store.skip_until(from, time), |_| true).await
     }
 
+    /// See [`Archive::went_back`]. The epoch must have ended, since it is its restore that gives every store the word.
+    pub async fn went_back(&self, epoch: u32) -> Result<bool> {
+        let ask = async |store: &Archive| match store.went_back(epoch).await? {
+            true => Ok(true),
+            false => store.check_present().await.map(|()| false),
+        };
+        self.on_first(ask, |_| true).await
+    }
+
     /// See [`Archive::idle_mark_in`].
     pub async fn idle_mark_in(&self, epoch: u32, shard: u32) -> Result<Option<IdleMark>> {
         self.on_first(|store| store.idle_mark_in(epoch, shard), Option::is_some).await

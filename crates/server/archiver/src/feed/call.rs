@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::{Semaphore, mpsc};
-use tollgate_archive::{Archive, Epoch};
+use tollgate_archive::{Archive, Epoch, EpochCut};
 use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedRequest};
 use tollgate_topology::ClientId;
 
@@ -49,7 +49,7 @@ async fn serve(
         let next_epoch = next_epoch(feed, &cursor)?;
         let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
         if let Some(cut) = cut {
-            cursor.places().try_for_each(|place| place.check_kept(cut))?;
+            check_kept(feed, &cursor, cut).await?;
         }
         let call = ServedFeedCall {
             feed,
@@ -84,6 +84,20 @@ async fn serve(
         cursor.apply(&batch)?;
         _ = sender.send(Ok(batch)).await;
     }
+}
+
+/// A reader that is refused goes on from the time that the refusal names. A cluster that was started from a backup may have
+/// given it watermarks above payments that the cut keeps, so then it must read everything again.
+async fn check_kept(feed: &Feed, cursor: &FeedCursor, cut: &EpochCut) -> Result<(), FeedError> {
+    let refusal = cursor.places().find_map(|place| Some((place.epoch, place.check_kept(cut).err()?)));
+    let Some((epoch, refusal)) = refusal else { return Ok(()) };
+    Err(match feed.archiver.archive.stores.went_back(epoch).await {
+        Ok(false) => refusal,
+        Ok(true) => FeedError::RolledBack(format!(
+            "epoch {epoch} was started from a backup, so go on as if it was cut at timestamp 0"
+        )),
+        Err(error) => FeedError::Unavailable(error.to_string()),
+    })
 }
 
 /// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.

@@ -1,6 +1,9 @@
 //! Following one shard's stream, from whichever is nearest: a replica here, one on another node, or the archive.
 //!
 //! Records move only from the spools to the archive, so looking in that order cannot miss one.
+//!
+//! A cluster that was started from a backup has stored watermarks above payments that its newest disks uploaded later. So the
+//! archive's watermarks are left aside: a stream's time moves with its records, and then with its spool or its epoch's end.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -47,6 +50,14 @@ pub(super) struct ServedFeedCall<'a> {
     pub next_epoch: Option<&'a Epoch>,
     pub may_skip_archived: bool,
     pub reads: Semaphore,
+}
+
+impl<'a> ServedFeedCall<'a> {
+    /// The cut, if only the archive's watermarks show where a stream reaches it, as in an epoch that 1.0.0 ended.
+    fn cut_without_ends(&self) -> Option<&'a EpochCut> {
+        let opening = self.next_epoch?.opening.as_ref();
+        self.cut.filter(|_| opening.is_none_or(|it| it.old_ends.is_empty()))
+    }
 }
 
 pub(super) struct StreamReader<'a> {
@@ -290,7 +301,7 @@ impl<'a> StreamReader<'a> {
             };
         }
         let Some(segment) = &self.segment else {
-            let Some(cut) = cut else { return Ok(None) };
+            let Some(cut) = self.call.cut_without_ends() else { return Ok(None) };
             let mark = archive.idle_mark_in(epoch, place.shard()).await.map_err(unavailable)?;
             return Ok(place.end(
                 mark.filter(|mark| mark.at.position == position).map_or(0, |mark| mark.watermark),
@@ -300,6 +311,7 @@ impl<'a> StreamReader<'a> {
         let (records, watermark) =
             archive.read_records(segment, position, READ_BYTES).await.map_err(unavailable)?;
         read.count(RecordSource::Archive, size_of_records(&records));
+        let watermark = self.call.cut_without_ends().map_or(0, |_| watermark);
         place.advance(records, watermark, cut, filter).map(Some)
     }
 
@@ -328,7 +340,7 @@ impl<'a> StreamReader<'a> {
 /// Ends a stream of a past epoch, if an idle mark at this place reaches the cut. One store can prove that, while it takes all to
 /// show that no segment follows.
 async fn closing_batch(call: &ServedFeedCall<'_>, place: FeedPlace) -> Option<FeedBatch> {
-    let cut = call.cut.filter(|cut| matches!(cut, EpochCut::Time(_)))?;
+    let cut = call.cut_without_ends().filter(|cut| matches!(cut, EpochCut::Time(_)))?;
     let mark = call.feed.archiver.archive.stores.idle_mark_in(place.epoch, place.shard()).await.ok()??;
     place.end(mark.watermark, cut).filter(|_| mark.at.position == place.position)
 }

@@ -1,10 +1,13 @@
 //! A cluster is started from a backup by mistake, and its newest disks are put back too late.
 
 use tollgate_admin::AlarmKind;
+use tollgate_archive::{Archive, ArchiveLimits, Record, names};
 use tollgate_client::PaymentState;
+use tollgate_client::feed::{FeedCursor, FeedError};
 use tollgate_payment::Input;
 
 use super::*;
+use crate::feed::{assert_exactly, read_to_now};
 use crate::old_disks::ALL;
 
 /// Returns the cluster, which runs on its newest disks again, with an archived coin and one that only those disks have.
@@ -63,4 +66,60 @@ async fn after_a_start_from_a_backup_the_plan_believes_no_mark_and_the_newest_di
     assert_eq!(new.audit().await.unspent, 20);
     let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
+}
+
+/// The backup had each shard's first payment. It has stored a watermark above the second: in a segment below the cut, in a
+/// segment at the cut, and in an idle mark.
+#[tokio::test]
+async fn the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after_a_restore() {
+    let mut old = TestCluster::start_as(spec(3)).await;
+    let (shards, stores) = (old.shards().await, old.local.archive_dirs());
+    old.swap_streams_with_files();
+    for shard in shards[..3].iter().chain(&shards[..3]) {
+        old.coin_on(shard, &old.alice).await;
+    }
+    let (mut live, mut payments) = (old.reader(FeedCursor::default()), Vec::new());
+    while payments.len() < 6 {
+        payments.extend(live.next().await.unwrap());
+    }
+    let cut = payments.iter().map(|it| it.timestamp).max().unwrap() + 2;
+    while live.complete_until() <= cut {
+        read_to_now(&mut live).await.unwrap();
+    }
+    old.local.cut_power();
+    old.swap_streams_with_files();
+
+    let mut idle_marks = Vec::new();
+    for store in &stores {
+        let (files, ledger) = (Store::directory(store).unwrap(), live.cursor().ledger().unwrap());
+        let archive = Archive::open(files, ledger, 0, ArchiveLimits::default()).await.unwrap();
+        for (origin, watermark) in archive.roots().into_iter().zip([cut - 1, cut, 0]) {
+            let first = payments.iter().find(|it| origin.range.contains(&it.id)).unwrap();
+            let records = vec![Record::Payment(first.clone())];
+            archive.append(origin, records, watermark.max(first.timestamp)).await.unwrap();
+        }
+        let end = archive.header_at(&archive.roots()[2]).await.unwrap().unwrap().end;
+        archive.append(end, Vec::new(), cut).await.unwrap();
+        let mark = store.join(names::idle_mark(0, end.shard()));
+        idle_marks.push((std::fs::read(&mark).unwrap(), mark));
+        archive.note_went_back().await.unwrap();
+    }
+    old.local.start().await.unwrap();
+    old.wait_until_archived().await;
+    wait_until_archived(&stores).await;
+    let before = read_to_now(&mut old.reader(FeedCursor::default())).await;
+
+    old.local.kill_all();
+    idle_marks.iter().for_each(|(bytes, mark)| std::fs::write(mark, bytes).unwrap());
+    let local = going_back::found_the_next(&mut old, &format!("--retire --until {cut}"));
+    let new = start(local, &old.issuer, &old.alice).await;
+    let after = read_to_now(&mut new.reader(FeedCursor::default())).await;
+    for read in [after, before] {
+        assert_exactly(&read.unwrap(), payments.iter().map(|it| it.id));
+    }
+    // A live reader may have been given those watermarks, so the true cut is too late for it.
+    let refusal = read_to_now(&mut new.reader(live.cursor().clone())).await;
+    let is_sent_to_the_start =
+        matches!(&refusal, Err(FeedError::RolledBack(why)) if why.ends_with("was cut at timestamp 0"));
+    assert!(is_sent_to_the_start, "{refusal:?}");
 }
