@@ -6,7 +6,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| A backup with unarchived payments starts and uploads them, the newest disks upload later ones, and the operator restores. The feed then believes the false watermark, and fails or omits acks. A tester has shown both. | `FeedPlace::advance`; perhaps also `closing_batch` and `skip_until` |
 | Witnesses have stopped nodes that run on clones, and one true store is away for 8 s. "Cannot tell" lifts the denial, and the nodes trim. A tester has shown it. | `archiver/src/clones.rs` |
 | `move-archive` passes `watermark` files and notes that are filled with zeros. A tester has shown it. | `file_lacking_in` |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |

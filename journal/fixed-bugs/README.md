@@ -81,6 +81,7 @@
 - [`wallet balance` said 0 for a busy key that had a million](false-balance-of-a-busy-key.md)
 - [Late answers made a replica say that it is current](false-current.md)
 - [After a start from a backup, a restore called a sound segment damaged](false-watermarks.md)
+- [After a start from a backup, the feed left out payments, or failed](feed-believes-false-watermarks.md)
 - [After a power cut, `feed --cursor` had skipped payments for good](feed-cursor-outruns-its-output.md)
 - [`feed --since now --cursor` skipped payments after a stop in its first second](feed-cursor-saved-late.md)
 - [On a link of 1 Mbit/s, a reader of the feed that was behind never caught up](feed-on-a-narrow-link.md)
