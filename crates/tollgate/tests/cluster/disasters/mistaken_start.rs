@@ -96,10 +96,10 @@ async fn the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after
         for (origin, watermark) in archive.roots().into_iter().zip([cut - 1, cut, 0]) {
             let first = payments.iter().find(|it| origin.range.contains(&it.id)).unwrap();
             let records = vec![Record::Payment(first.clone())];
-            archive.append(origin, records, watermark.max(first.timestamp)).await.unwrap();
+            _ = archive.append(origin, records, watermark.max(first.timestamp)).await.unwrap();
         }
         let end = archive.header_at(&archive.roots()[2]).await.unwrap().unwrap().end;
-        archive.append(end, Vec::new(), cut).await.unwrap();
+        _ = archive.append(end, Vec::new(), cut).await.unwrap();
         let mark = store.join(names::idle_mark(0, end.shard()));
         idle_marks.push((std::fs::read(&mark).unwrap(), mark));
         archive.note_went_back().await.unwrap();
