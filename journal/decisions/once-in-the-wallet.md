@@ -24,7 +24,7 @@ The anchor of requests and receipts is the *head*, the coin of the lowest rank. 
 Every coin beyond a trail is younger than those in it, or inherits its rank from one of them. So an anchor stays the anchor until it is spent, and every coin that ranks below it was spent by a payment that the copy knows.
 Suppose that A and B are both accepted, and neither's copy knew of the other. Each spent its anchor, so neither anchor ranks below the other. Of two coins with one rank, the later descends from the payment that spent the earlier, which its copy would have known. So they are one coin, which A and B cannot both spend.
 
-A restore makes spent coins unspent, so the argument [does not reach across one](../open-bugs/restore-forgets-a-receipt.md). Requests and refunds therefore wait until every lost payment has expired.
+A restore makes spent coins unspent, so the argument [does not reach across one](../open-bugs/restore-forgets-a-receipt.md). Requests and refunds therefore wait until every lost payment has expired, and `receive` says that it cannot know.
 
 We checked the rule on real processes, and not in a model: `copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_restore` runs random commands from five copies. `copies_do_nothing_twice_while_the_feed_comes_and_goes` does so against a ledger in memory, mostly without the feed.
 

@@ -17,4 +17,4 @@ A restore lost a refund. The shop refunded again, the customer sent the first on
 
 The wallet asks for the status of every refund that it has made or seen. That leaves a backup which never saw it. But the ledger says `maybe_lost` of any ID that it may have lost, so the wallet asks about one unexpired ID in each shard of the old epoch, and waits while that is the answer.
 
-Python's `Index` talks to no node, and [has only the rivalry of refunds](../open-bugs/restore-forgets-a-receipt.md).
+Python's `Index` talks to no node, and [was fixed later](python-repeated-a-lost-refund.md).

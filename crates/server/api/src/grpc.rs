@@ -256,7 +256,7 @@ impl Tollgate for Grpc {
             owners: owners.map_err(|_| Status::invalid_argument("an owner is 32 bytes"))?,
             refund_up_to: asked.refund_up_to,
         };
-        or_retry(self.service.is_covered(caller, question).await.map(|is_covered| v1::Cover { is_covered }))
+        or_retry(self.service.cover(caller, question).await)
     }
 
     async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {

@@ -30,5 +30,5 @@ pub use server::{ApiServer, Limits};
 pub use service::{CoverQuestion, JointStreams, LockerCall, LockerReply, RecordRead, Replier, Service};
 pub use tollgate_proto::LAST_RESORT_SLOWNESS_US;
 pub use tollgate_proto::Tag;
-pub use tollgate_proto::v1::{Reservation, Watermark};
+pub use tollgate_proto::v1::{Cover, Reservation, Watermark};
 pub use tollgate_topology::Scope;

@@ -18,7 +18,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
 };
 use tollgate_proto::Tag;
-use tollgate_proto::v1::{Reservation, Watermark};
+use tollgate_proto::v1::{Cover, Reservation, Watermark};
 use tollgate_topology::{ClientId, Scopes};
 
 use crate::{Caller, Denied};
@@ -124,8 +124,8 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// `None` means "retry".
-    fn is_covered(&self, _caller: Caller, _question: CoverQuestion) -> BoxFuture<'_, Option<bool>> {
-        Box::pin(async { Some(false) })
+    fn cover(&self, _caller: Caller, _question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
+        Box::pin(async { Some(Cover::default()) })
     }
 
     fn has_rate_limit(&self, _caller: Caller) -> bool {

@@ -8,7 +8,7 @@ use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
 use tollgate_api::{
-    Caller, CoverQuestion, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service,
+    Caller, Cover, CoverQuestion, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service,
     Watermark,
 };
 use tollgate_archiver::feed::{self, Feed};
@@ -169,10 +169,13 @@ impl Service for PublicService {
         })
     }
 
-    fn is_covered(&self, caller: Caller, question: CoverQuestion) -> BoxFuture<'_, Option<bool>> {
+    fn cover(&self, caller: Caller, question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
         Box::pin(async move {
             self.admit_look_up(caller).then_some(())?;
-            Some(self.has_cover && crate::covers::answer(&self.archiver, caller.client, question).await?)
+            match self.has_cover || (question.refund_up_to > 0 && self.last_lost_expiry > Expiry(0)) {
+                true => crate::covers::answer(&self.archiver, caller.client, question).await,
+                false => Some(Cover::default()),
+            }
         })
     }
 

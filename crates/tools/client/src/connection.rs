@@ -93,10 +93,10 @@ impl Connection {
     }
 
     /// A node of release 1.0.0 tells of no cover.
-    pub(crate) async fn is_covered(&self, request: v1::CoverRequest) -> Result<bool, ConnectionError> {
+    pub(crate) async fn cover(&self, request: v1::CoverRequest) -> Result<v1::Cover, ConnectionError> {
         match self.grpc.clone().get_cover(self.request(request)).await {
-            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(false),
-            reply => Ok(reply?.into_inner().is_covered),
+            Err(status) if status.code() == tonic::Code::Unimplemented => Ok(v1::Cover::default()),
+            reply => Ok(reply?.into_inner()),
         }
     }
 

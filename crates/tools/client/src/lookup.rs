@@ -1,7 +1,9 @@
 //! Reading whole payments back from the ledger, however old they are.
 
 use tollgate_payment::{Amount, CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
-use tollgate_proto::v1::{Access, AccessRequest, CoverRequest, LockerReply, LockerRequest, access::Level};
+use tollgate_proto::v1::{
+    Access, AccessRequest, Cover, CoverRequest, LockerReply, LockerRequest, access::Level,
+};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -62,7 +64,7 @@ impl Client {
         id: PaymentId,
         payees: impl IntoIterator<Item = PublicKey>,
     ) -> Result<bool, Error> {
-        self.ask_about_cover(id, Vec::from_iter(payees), 0).await
+        Ok(self.ask_about_cover(id, Vec::from_iter(payees), 0).await?.is_covered)
     }
 
     /// Whether a restore has covered a coin that may be a refund of this accepted payment, to a payer or to one of the `others`.
@@ -72,7 +74,12 @@ impl Client {
         paid: Amount,
         others: impl IntoIterator<Item = PublicKey>,
     ) -> Result<bool, Error> {
-        self.ask_about_cover(id, Vec::from_iter(others), paid.get()).await
+        Ok(self.ask_about_cover(id, Vec::from_iter(others), paid.get()).await?.is_covered)
+    }
+
+    /// Whether this accepted payment may be older than a restore that may have lost what followed it.
+    pub(crate) async fn may_predate_a_loss(&self, id: PaymentId) -> Result<bool, Error> {
+        Ok(self.ask_about_cover(id, Vec::new(), u64::MAX).await?.may_predate_a_loss)
     }
 
     async fn ask_about_cover(
@@ -80,11 +87,10 @@ impl Client {
         id: PaymentId,
         owners: Vec<PublicKey>,
         refund_up_to: u64,
-    ) -> Result<bool, Error> {
+    ) -> Result<Cover, Error> {
         let owners = owners.iter().map(|it| it.0.to_vec().into()).collect();
         let request = &CoverRequest { payment_id: id.0.to_vec().into(), owners, refund_up_to };
-        self.persist(|at| async move { Ok(self.connection(at).await?.is_covered(request.clone()).await?) })
-            .await
+        self.persist(|at| async move { Ok(self.connection(at).await?.cover(request.clone()).await?) }).await
     }
 
     /// Reads or writes the values that the archive keeps for this token.

@@ -83,13 +83,25 @@ async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
     let mut old = TestCluster::start_as(spec(1)).await;
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
     let receive = format!("receive {} --invoice a", bob.pay(&shop.address("address --invoice a"), 250)[0]);
+    let request = shop.address("address --invoice b");
     shop.copy("backup", "");
     stop_archiving(&mut old).await;
-    WalletCli { cluster: &old, name: "shop" }.run(&receive);
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
+    shop.run(&receive);
+    shop.run(&format!("receive {} --invoice b", bob.pay(&request, 100)[0]));
 
-    let new = lose_the_disk(&mut old, &["backup"]).await;
-    let again =
-        WalletCli { cluster: &new, name: "backup" }.command(&format!("{receive} --deadline 90")).output();
+    let new = lose_the_disk(&mut old, &["backup", "bob"]).await;
+    let [backup, bob] = ["backup", "bob"].map(|name| WalletCli { cluster: &new, name });
+    let receive = format!("{receive} --deadline 90");
+    backup.refuses(&receive, "a restore may have lost a copy's record");
+    backup.refuses(&receive, "has taken the coin before");
+
+    // An expiry beyond all that were lost shows that a payment is new.
+    bob.run("balance --deadline 90");
+    let pay = |request: &str| told(&bob.run(&format!("pay {request} 100 --expire-after 1800"))["coins"][0]);
+    backup.run(&format!("receive {} --invoice c --deadline 90", pay(&backup.address("address --invoice c"))));
+
+    let again = backup.command(&format!("receive {} --invoice b --deadline 90", pay(&request))).output();
     tollgate_known_bug::known_bug("restore-forgets-a-receipt", "taken twice", || {
         assert!(!again.unwrap().status.success(), "the invoice was taken twice");
     });

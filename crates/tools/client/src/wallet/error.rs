@@ -78,6 +78,10 @@ pub enum WalletError {
     )]
     Interrupted,
     #[error(
+        "the invoice is paid, and a restore may have lost a copy's record of having taken it; deliver only if your own records show that you have not"
+    )]
+    ReceiptMayBeLost,
+    #[error(
         "the invoice was taken with the coin {0}, which a restore has lost; this coin is kept in its place, so do not refund it, and do not deliver again"
     )]
     Replaces(CoinId),

@@ -131,7 +131,7 @@ impl Wallet {
         if let Some(lost) = lost {
             return Err(WalletError::Replaces(lost));
         }
-        self.last_received = Some((offer.coin, Some(receipt)));
+        self.last_received = Some((offer.coin, Some(receipt.ok_or(WalletError::ReceiptMayBeLost)?)));
         Ok(())
     }
 

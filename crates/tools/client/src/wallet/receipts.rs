@@ -3,7 +3,7 @@
 //! The record is a *receipt*: a payment from the wallet to itself, whose reference is the invoice's public key, which only
 //! the wallet can derive. A call takes an invoice only if a receipt that it has itself signed is accepted, and every earlier
 //! one is known to be of a call that failed. So each success leaves a receipt that no folder knows to have failed, and
-//! there is no second.
+//! there is no second. A restore may lose a receipt, so no call succeeds for a payment that may be older than such a restore.
 
 use std::collections::HashMap;
 
@@ -17,19 +17,22 @@ use super::{Cosigner, Wallet, WalletError, WalletEvent};
 use crate::Client;
 
 impl Wallet {
-    /// Takes the invoice, if the offer's refunds leave at least `due`. Returns the receipt's ID.
+    /// Takes the invoice, if the offer's refunds leave at least `due`. Returns the receipt's ID, or `None` if a restore may have
+    /// lost an earlier one.
     pub(super) async fn take_invoice(
         &mut self,
         invoice: &str,
         offer: &Offer,
         due: Amount,
-    ) -> Result<PaymentId, WalletError> {
+    ) -> Result<Option<PaymentId>, WalletError> {
         let (key, deadline) = (self.key.for_invoice(invoice), self.deadline());
         loop {
             let search = self.search_for_refunds(offer.timestamp_us).await?;
             self.refuse_if_taken(invoice, &key.public().to_string()).await?;
             search.require()?;
             self.refuse_if_refunded(offer, due).await?;
+            let may_be_second =
+                self.holdings.epoch > 0 && self.client.may_predate_a_loss(offer.coin.coin.payment).await?;
 
             // They make the receipt a rival of every other, and of the offer's refunds.
             let trail = &self.holdings.trail;
@@ -43,7 +46,7 @@ impl Wallet {
             inputs.dedup();
             inputs.extend(Some(offer.coin).filter(|it| self.coins().contains(it) && !inputs.contains(it)));
             if let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await, deadline)? {
-                return Ok(receipt);
+                return Ok(Some(receipt).filter(|_| !may_be_second));
             }
         }
     }
