@@ -82,7 +82,7 @@ It ran on ten cores of a machine with a load of 150 to 460. Half of the schedule
 CI runs every scenario but `upgrade`, at 500 or 600 payments a second. These ran once at the default of 20,000, with seed 1, at one of those commits or a later one.
 
 - **No violation:** `archive-outage`, `clock-jump`, `corrupt-disk`, `empty-disk`, `feed`, `full-disk`, `heal`, `http`, `index`, `kill-all`, `leader-kill`, `mixed`, `no-majority`, `old-disk`, `old-ledger`, `partition`, `pause`, `relays`, `restore-with-disks`, `restore-with-follower`, `rolling-restart`, `rolling-upgrade`, `scale-in`, `scale-out`, `slow-disk`, `store-and-node`, `storm`, `sweep-chain`, `sweep-rivals`, `upgrade`, `witness-faults`, `zone-loss`.
-- **`validator-crash` failed on two cores,** which carried half of the load: 3,354 requests had no final answer a minute after it. The same build and seed passed on six.
+- **`validator-crash` failed on two cores,** which carried half of the load: 3,354 requests had no final answer a minute after it. The same build and seed passed on six. 6020e4cc left none unanswered, on 15 cores of a machine with a load average of 135.
 - **`reshard-faults` has no verdict.** On two cores it was stopped after eight minutes.
 - Seven missed aims for speed, which two to six shared cores cannot judge: `leader-kill`, `rolling-upgrade`, `scale-out`, `storm`, `sweep-chain`, `sweep-rivals`, `zone-loss`.
 
@@ -166,7 +166,7 @@ For three minutes we also ran a second runner on the same cores by mistake. Thes
 | `archive-copy-one`, `archive-outage`, `clock-one`, `clock-skew`, `crashes`, `empty-disk`, `expiry`, `false-vouch`, `holds`, `long-stall`, `long-stall-directory`, `moves`, `old-after-move`, `old-all`, `old-disk`, `old-majority`, `old-statuses`, `old-two`, `overload`, `partitions`, `partner-down`, `power`, `power-torn`, `rebuild`, `rebuild-archive-up`, `restore-destroyed`, `restore-nothing-left`, `restore-running`, `restore-salvage`, `routine`, `slow-250`, `slow-400-nodes`, `slow-survivor`, `snapshot`, `splits`, `starved`, `twins`, `upgrade-release`, `upgrade-rolling`, `vouched-twin`, `witness-abandoned`, `witness-cut`, `witness-empty-abandon`, `witness-empty-disk`, `witness-killed`, `witness-last-second`, `witness-old-all`, `witness-old-and-empty`, `witness-old-disk`, `witness-old-power`, `witness-old-trio`, `witness-paused`, `witness-power`, `witness-replaced`, `witness-spare`, `witness-twin` | Kept, by refusing where the fault model says so. `slow-250` and `starved` had failed in both earlier passes. |
 | `overload-links`, `slow-400` | **Broke P10.** After 10 s, 2 and 13 spends were still told `input_held`. |
 | `big-snapshot` | **Broke P3b, P4b and P10.** A shard stopped for 17.7 s. |
-| `upgrade-careless` | **No verdict.** After `--cancel`, the restarted release waited for a vouch beside the dead node, and the checker gives none. So the second `upgrade` refused, and the run was stopped before it was judged. |
+| `upgrade-careless` | **No verdict.** After `--cancel`, the restarted release waited for a vouch beside the dead node, and the checker gives none. So the second `upgrade` refused, and the run was stopped before it was judged. We later played that by hand: 657d967a waits just so after any restart beside a dead node, with no upgrade. After its `vouch`, which the manual names, the second `upgrade` proved the archive complete. |
 | The three controls | Failed, as they must. `two-old-witnesses` spent 11,362 coins twice. |
 
 Eleven scenarios ran, with no violation: `corrupt-disk`, `mixed`, `overload`, `retry-storm`, `sweep-chain`, `thousand` with 60 nodes at 2,000 a second, and the five of the witnesses. `overload`, `retry-storm` and `sweep-chain` missed aims for speed.

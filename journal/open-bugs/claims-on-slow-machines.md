@@ -103,3 +103,7 @@ The floor that we gave above was none: a mark need not take two syncs.
 
 Starved nodes remain. A follower that is needed takes a turn each for the pre-vote, the vote, the first entry, the Abort and the Release. With stalls of up to 2.5 s, even four of those can take 10 s.
 One trace also showed a winner that stepped down after 0.7 s, since it had yet to see how slow its follower was. Curing that would shorten the tail, and would not pass the test.
+
+## On real processes
+
+`slow-survivor` starves a follower that the majority needs. At 14,000 to 26,000 payments a second it [had claims of up to 16.4 s](../decisions/lines.md). We take that for this bug, but have not traced it. On 6020e4cc a crowded machine let it offer only 698 a second, and the longest claim was 5.5 s.
