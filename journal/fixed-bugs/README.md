@@ -263,6 +263,7 @@
 - [The quota of coins went by the leader's memory alone](quota-ignores-followers.md)
 - [A token's quota of coins was miscounted both ways](quota-of-coins-miscounts.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
+- [Amid a handover, a read-back blamed a sound archive](read-back-amid-a-handover.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)

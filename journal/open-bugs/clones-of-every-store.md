@@ -13,3 +13,10 @@ Every call then gets the same answer from a clone as from its original. The node
 The 10 s are the time between two checks. Closing them would have the witnesses read back every upload, which we have not tried.
 
 If you find such a mistake, keep the clones. The nodes refuse to write on past the gap in the true stores, until the clones' files are copied there.
+
+## Old clones, in the simulator
+
+Seed 91013219 of 6020e4cc failed with "forgets 1800000415, which is not sealed". Two of a shard's three nodes had the same old copies of both stores, which lacked the shard's sealed file, so they rightly refused to seal on.
+One was then reverted with its memory, to when it led and had sealed nothing. It wrote that first file again, into the copies. They were now complete for that shard, and the true leader sealed the next step into them.
+
+The simulator leaves out the nodes' and witnesses' checks of their stores, which stand before every seal. On real processes this takes the conditions above as well. We know that from reading, and did not stage it.

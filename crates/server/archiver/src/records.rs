@@ -48,22 +48,27 @@ pub async fn find_record(
     client: ClientId,
     payment: PaymentId,
 ) -> Result<PaymentRecord, RetryReason> {
-    if let Some(place) = locate(&archiver, client, payment, HomeReplica::Leader).await {
-        return read_record(archiver, client, payment, place).await;
-    }
+    let has_expired = u64::from(payment.expiry().0) < tollgate_process::wall_clock().seconds();
+    let place = ask_in_turn(has_expired, |whom| locate(&archiver, client, payment, whom)).await;
+    read_record(archiver, client, payment, place.ok_or(RetryReason::NoMajority)?).await
+}
+
+/// A payment that has yet to expire is in no sealed file, so a replica that does not list it only lags. A new leader may, too.
+async fn ask_in_turn<F: Future<Output = Option<RecordPlace>>>(
+    has_expired: bool,
+    ask: impl Fn(HomeReplica) -> F,
+) -> Option<RecordPlace> {
     let mut is_unlisted = false;
-    for turn in 0..FOLLOWERS_ASKED {
-        match locate(&archiver, client, payment, HomeReplica::Follower(turn)).await {
-            Some(RecordPlace::Unlisted) => is_unlisted = true,
-            Some(place) => return read_record(archiver, client, payment, place).await,
+    for whom in [HomeReplica::Leader].into_iter().chain((0..FOLLOWERS_ASKED).map(HomeReplica::Follower)) {
+        match ask(whom).await {
+            Some(RecordPlace::Unlisted) if !(has_expired && whom == HomeReplica::Leader) => {
+                is_unlisted = true
+            }
+            Some(place) => return Some(place),
             None => {}
         }
     }
-    // A payment that has yet to expire is in no sealed file, so those followers only lag.
-    if is_unlisted && u64::from(payment.expiry().0) < tollgate_process::wall_clock().seconds() {
-        return read_record(archiver, client, payment, RecordPlace::Unlisted).await;
-    }
-    Err(RetryReason::NoMajority)
+    (is_unlisted && has_expired).then_some(RecordPlace::Unlisted)
 }
 
 pub async fn read_record(
@@ -145,6 +150,20 @@ mod tests {
         mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
         mirror.confirm(archive.stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
         archive
+    }
+
+    #[tokio::test]
+    async fn a_new_leader_that_lags_sends_nobody_to_the_sealed_files() {
+        let ask = async |has_expired, follower: Option<RecordPlace>| {
+            let answer = |whom| {
+                if whom == HomeReplica::Leader { Some(RecordPlace::Unlisted) } else { follower.clone() }
+            };
+            ask_in_turn(has_expired, |whom| std::future::ready(answer(whom))).await
+        };
+        let listed = Some(RecordPlace::Archive { serial: 7 });
+        assert_eq!(ask(false, listed.clone()).await, listed);
+        assert_eq!(ask(false, Some(RecordPlace::Unlisted)).await, None);
+        assert_eq!(ask(true, None).await, Some(RecordPlace::Unlisted));
     }
 
     #[tokio::test]
