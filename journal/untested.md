@@ -6,8 +6,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| Witnesses have stopped nodes that run on clones, and one true store is away for 8 s. "Cannot tell" lifts the denial, and the nodes trim. A tester has shown it. | `archiver/src/clones.rs` |
-| `move-archive` passes `watermark` files and notes that are filled with zeros. A tester has shown it. | `file_lacking_in` |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 
 ## Security
@@ -22,12 +20,10 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| Witnesses that start on stores which a restore has left behind copy their marks there. On the right stores, the cluster then waits until those are copied over. A tester has shown it. | `witness/src/copies.rs` |
 | A drain stalls if a shard's leader is cut from the new node. A node that is cut from the directory's leader passes for down if it is slow, or if that leader leads all its groups. A tester has shown both. | [entry](fixed-bugs/cut-link-stops-repairs.md) |
 | `ledger_time_wrong` leaves the ten minutes of doubt out of its estimate. | `lane/src/clocks.rs` |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
-| After the stores were unmounted for 15 s, a false `archive_damaged` can last over 100 s, since each round clears one fault. A tester has seen it. | `archiver/src/verify.rs` |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
@@ -44,7 +40,5 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The index's tests of backups delete lockers only at starts. | Also delete them before rows are put back. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
-| `with_no_archive_and_no_disk_…` bears 30 s of `overloaded`. | Ask again only after a try of 2.5 s. |
-| `a_first_start_refuses_…` no longer has a junk `archive.json` beside a sound store. | Demand an alarm, and no upload there. |
 | `a_hook_that_is_put_back_after_a_restore_…` no longer empties `queues`. | Try both. |
 | The search of witnesses has a spare only in the third one's zone. | Choose its zone by the seed. |

@@ -190,6 +190,7 @@
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
+- [`move-archive` passed copies whose small files were zeros](move-passes-zeroed-small-files.md)
 - [`move-archive` passed a copy that was filled with zeros](move-passes-zeros.md)
 - [`move-archive` passed an incomplete copy, and old stores that it had not told](move-takes-an-incomplete-copy.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
@@ -231,6 +232,7 @@
 - [Beside 400 open orders, Go's and TypeScript's wait for a paid invoice timed out](open-orders-starved-a-paid-one.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
+- [One true store that was away lifted the witnesses' denial of clones](outage-lifts-the-denial-of-clones.md)
 - [With most nodes down, no critical alert fired](outage-raised-no-critical-alert.md)
 - [Many quiet groups make the log tens of times larger than its entries](outlines-outpace-copying.md)
 - [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
@@ -367,6 +369,7 @@
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
 - [A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice](silent-store-taken-for-empty.md)
+- [One silent zone of witnesses stopped all archiving in a large cluster](silent-witnesses-stop-archiving.md)
 - [After a restore, one slow clock got every payment of an SDK rejected](slow-clock-after-a-restore.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
@@ -403,6 +406,7 @@
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
 - [One damaged `epoch.json` stopped all archiving, and kept a new node from starting](store-that-cannot-be-opened.md)
 - [A stray file stopped a node at every start](stray-file-stops-a-node.md)
+- [A stray file in a store was taken for a damaged note](stray-file-taken-for-a-note.md)
 - [A sweep with a lost receipt never ended](sweep-of-a-lost-receipt.md)
 - [A test of refunds assumed an order between two shards' timestamps](test-assumed-an-order-of-shards.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
@@ -433,6 +437,7 @@
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
+- [The routine checks took an unmounted store for a damaged file](unmount-taken-for-damage.md)
 - [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
 - [A file that a store could list but not read was never repaired](unreadable-file.md)
@@ -466,6 +471,7 @@
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
+- [Witnesses used stores that a restore had left behind, and then stopped the cluster](witnesses-on-stores-left-behind.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 - [A node that had hung ousted its replacement](woken-twin-ousts-its-replacement.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)

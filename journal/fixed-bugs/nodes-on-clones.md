@@ -11,6 +11,6 @@ A reviewer (a model) found it by reading. A clone of a store's server keeps the 
 ## The fix
 
 A second reader (a model) proposed to ask the witnesses. Each check of a store now has them look for the node's probe too. A node loses its leave to write, and to vouch for a write, if they deny all of its stores.
-One denied store is no reason to stop, since every write goes to the other too. A witness whose stores fail, or have been moved away from, has no say.
+One denied store is no reason to stop, since every write goes to the other too. A witness whose stores all fail, or have been moved away from, has no say. [At first, one failed store lifted a denial.](outage-lifts-the-denial-of-clones.md)
 
 We did not let one dissenting node or witness forbid trimming. One wrong mount would then leave every new payment on the disks alone.

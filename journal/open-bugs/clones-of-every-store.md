@@ -3,7 +3,7 @@
 - **Outcome:** Shown impossible. [Witnesses that have the true stores now stop the nodes.](../fixed-bugs/nodes-on-clones.md)
 - **Test:** `nothing_is_dropped_into_clones_that_the_witnesses_use_too`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If most nodes mount clones of every store's whole server, and the witnesses do so too or cannot read their stores, the nodes archive into the clones. So they do for about 10 s if all stores are swapped for clones under running nodes. Those payments are lost if the clones are then thrown away.
+- **Still open:** If most nodes mount clones of every store's whole server, and the witnesses do so too, or have been unable to read any of their stores since then, the nodes archive into the clones. So they do for about 10 s if all stores are swapped for clones under running nodes. Those payments are lost if the clones are then thrown away.
 
 ## Why no fix exists
 

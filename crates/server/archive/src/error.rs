@@ -89,6 +89,15 @@ impl Error {
         )
     }
 
+    /// Whether it says nothing about the file that was asked for, as when the whole store is unmounted.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Missing { name } => name == names::MANIFEST,
+            Self::MovedAway { .. } => true,
+            error => error.is_transient(),
+        }
+    }
+
     pub(crate) fn damaged(name: &str, why: impl ToString) -> Self {
         Self::Damaged { name: name.into(), why: why.to_string() }
     }

@@ -11,8 +11,8 @@ use tollgate_archive_rules::{Epoch, names};
 use tollgate_payment::LedgerId;
 
 use crate::archive::{encode_json, read_epochs, read_json};
-use crate::mirrors::checked_file;
-use crate::{Archive, ArchiveManifest, Error, Finding, Result, Store};
+use crate::mirrors::{checked_file, side_file, side_files};
+use crate::{Archive, ArchiveManifest, Error, Finding, Result, Store, notes, witness_copy};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -133,6 +133,32 @@ impl MovingStore {
                         return Ok(lacking);
                     }
                 }
+            }
+        }
+        match check {
+            CopyCheck::Contents => self.small_file_damaged_in(others).await,
+            CopyCheck::Sizes => Ok(None),
+        }
+    }
+
+    /// A copy may lack these or have older ones, since some are rewritten every second. But nothing could mend a damaged one.
+    async fn small_file_damaged_in(&self, others: &[Self]) -> Result<Option<String>> {
+        let (ledger, present) = (self.ledger(), self.epochs.last().map_or(0, |it| it.number));
+        let mut files = side_files(&self.store, present).await?;
+        for folder in [notes::folder(present), witness_copy::folder(present)] {
+            files.extend(self.store.list(&folder).await?);
+        }
+        let shards = self.store.numbered_folders(&names::streams(present), 16).await?;
+        files.extend(shards.into_iter().map(|shard| names::idle_mark(present, shard)));
+        for name in files {
+            let copies = others.iter().map(|it| side_file(&it.store, ledger, present, &name));
+            match Finding::ask_in_turn(copies).await.known() {
+                Err(Error::Damaged { .. }) => match side_file(&self.store, ledger, present, &name).await {
+                    Ok(Some(_)) => return Ok(Some(name)),
+                    Ok(None) | Err(Error::Damaged { .. }) => {}
+                    Err(error) => return Err(error),
+                },
+                copy => _ = copy?,
             }
         }
         Ok(None)

@@ -29,7 +29,7 @@ impl Archive {
     }
 
     pub async fn is_left_behind(&self) -> Result<bool> {
-        Ok(self.store.get(&statement(&self.store).await?).await?.is_some_and(|it| !it.is_empty()))
+        is_left_behind(&self.store).await
     }
 
     pub async fn is_original(&self) -> Result<bool> {
@@ -84,6 +84,10 @@ impl Archive {
 
 pub(crate) async fn is_original(store: &Store) -> Result<bool> {
     Ok(store.get(&statement(store).await?).await?.is_some_and(|it| it.is_empty()))
+}
+
+pub(crate) async fn is_left_behind(store: &Store) -> Result<bool> {
+    Ok(store.get(&statement(store).await?).await?.is_some_and(|it| !it.is_empty()))
 }
 
 async fn identity(store: &Store) -> Result<String> {

@@ -7,7 +7,7 @@ use tollgate_payment::LedgerId;
 use tollgate_witness_rules::Record;
 
 use crate::archive::read_epochs;
-use crate::{Archive, ArchiveLimits, Error, Result, Store, frame, moves::read_manifest};
+use crate::{Archive, ArchiveLimits, Error, Result, Store, frame, moves::read_manifest, originals};
 
 /// One witness's object in one store.
 #[derive(Debug, Clone)]
@@ -33,7 +33,7 @@ impl WitnessCopy {
 
     /// The records of all the sound copies of an epoch's witnesses.
     pub async fn read_all(store: &Store, ledger: LedgerId, epoch: u32) -> Result<Vec<Record>> {
-        let files = store.list_at_once(&format!("{}/{epoch:06}/witnesses", names::EPOCHS)).await?;
+        let files = store.list_at_once(&folder(epoch)).await?;
         let witnesses = files.iter().filter_map(|name| name.strip_suffix(".marks"));
         let copies = Vec::from_iter(witnesses.map(|it| Self::new(store.clone(), ledger, epoch, it)));
         let records = try_join_all(copies.iter().map(Self::read::<Vec<Record>>)).await?;
@@ -62,6 +62,15 @@ impl WitnessCopy {
         }
     }
 
+    /// See [`Archive::is_left_behind`].
+    pub async fn is_left_behind(&self) -> Result<bool> {
+        originals::is_left_behind(&self.store).await
+    }
+
+    pub async fn is_in_original(&self) -> Result<bool> {
+        originals::is_original(&self.store).await
+    }
+
     /// The store that it lies in.
     pub async fn archive(&self) -> Result<Archive> {
         Archive::open(self.store.clone(), self.ledger, self.epoch, ArchiveLimits::default()).await
@@ -70,4 +79,8 @@ impl WitnessCopy {
     async fn check_epoch(&self, epoch: u32) -> Result<()> {
         Archive::open(self.store.clone(), self.ledger, epoch, ArchiveLimits::default()).await.map(drop)
     }
+}
+
+pub(crate) fn folder(epoch: u32) -> String {
+    format!("{}/witnesses", names::epoch_folder(epoch))
 }

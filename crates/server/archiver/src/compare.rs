@@ -68,7 +68,7 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
         let view = archiver.view.borrow().clone();
         match stores.on_all(|store| store.mend_rotations(view.rotations.finished())).await {
             Ok(mended) => health.note_restored(mended.concat()),
-            Err(error) if error.is_transient() => return Err(error),
+            Err(error) if error.is_outage() => return Err(error),
             Err(error) => fault = Some(error),
         }
     }
@@ -84,7 +84,7 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
             folders.push(names::ids(epoch));
             match stores.restore(&names::epoch(epoch)).await {
                 Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
-                Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
                 Err(error) => fault = Some(error),
             }
         }

@@ -16,7 +16,6 @@ use super::ArchiveLocation;
 const FILE: &str = "archive-checked";
 const CHECKSUM: &str = "crc32=";
 
-#[derive(Default)]
 pub(super) struct KnownStores {
     path: PathBuf,
     /// As the file had them at the start.

@@ -35,6 +35,7 @@ mod sharing;
 mod upload;
 mod verify;
 mod write_lease;
+mod zones;
 
 use std::sync::Arc;
 

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store, names};
 use tollgate_directory::Genesis;
 
-use crate::clones::Denials;
+use crate::clones::Denial;
 use crate::health::ArchiveHealth;
 use crate::known_stores::KnownStores;
 use crate::location::{self, ArchiveLocation};
@@ -41,7 +41,7 @@ pub struct NodeArchive {
     /// One store for each location, or else one that discards.
     pub(crate) stores: Mirrors,
     pub(crate) lease: WriteLease,
-    pub(crate) denials: Denials,
+    pub(crate) denial: Denial,
     /// One attempt at a time for each store, since an attempt on a mount that hangs keeps its thread.
     opening: Vec<Arc<Semaphore>>,
     /// For each store, the looks for other nodes' probes.
@@ -59,7 +59,7 @@ impl NodeArchive {
         genesis: &Genesis,
         is_founding: bool,
     ) -> Result<Arc<Self>> {
-        let archive = Self::at(locations, KnownStores::load(data_dir))?;
+        let archive = Self::at(locations, data_dir)?;
         if archive.discards() {
             tracing::warn!("this cluster is for measurements only: it keeps no record of its payments");
         }
@@ -86,7 +86,7 @@ impl NodeArchive {
         Ok(archive)
     }
 
-    pub(crate) fn at(locations: Vec<ArchiveLocation>, known: KnownStores) -> Result<Arc<Self>> {
+    pub(crate) fn at(locations: Vec<ArchiveLocation>, data_dir: &Path) -> Result<Arc<Self>> {
         let count = locations.len().max(1);
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
@@ -97,11 +97,11 @@ impl NodeArchive {
             .build()?;
         let archive = Arc::new(Self {
             locations,
-            known,
+            known: KnownStores::load(data_dir),
             runtime: runtime.handle().clone(),
             stores: Mirrors::new(count).with_upload_skew(UPLOAD_SKEW),
             lease: WriteLease::new(count),
-            denials: Denials::new(count),
+            denial: Denial::load(data_dir, count),
             opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
             looks: (0..count).map(|_| Semaphore::new(LOOKS_AT_ONCE)).collect(),
             health: ArchiveHealth::default(),

@@ -145,7 +145,7 @@ mod tests {
         Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
             .await
             .unwrap();
-        let archive = NodeArchive::at(vec![location], Default::default()).unwrap();
+        let archive = NodeArchive::at(vec![location], folder).unwrap();
         let mirror = &archive.stores.stores()[0];
         mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
         mirror.confirm(archive.stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;

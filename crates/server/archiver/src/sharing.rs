@@ -25,7 +25,7 @@
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ use crate::clones::ask_witnesses;
 use crate::health::Work;
 use crate::node_archive::NodeArchive;
 use crate::peers::{ArchiveCall, Peers};
+use crate::zones::take_zones_in_turn;
 
 /// The panel is this many of the oldest nodes, taken from each zone in turn.
 const PANEL: usize = 5;
@@ -60,7 +61,7 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
-    let NodeArchive { stores, locations, known, health, denials, .. } = &*archiver.archive;
+    let NodeArchive { stores, locations, known, health, denial, .. } = &*archiver.archive;
     let (mut pause, mut pause_while_new, mut was_alone) = (FIRST_RETRY, Duration::ZERO, false);
     let mut addressed = None;
     loop {
@@ -97,7 +98,7 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
         }
         sleep(LEAST_PAUSE).await;
         pause = FIRST_RETRY;
-        if denials.is_awaited(number) {
+        if denial.is_awaited(number) {
             continue;
         }
         // A new store is compared only once the whole panel uses it, and until then the loss of the other is an outage.
@@ -210,9 +211,9 @@ async fn renew_lease(
             return Err(panel.complaint());
         }
     }
-    let NodeArchive { lease, denials, .. } = &*archiver.archive;
+    let NodeArchive { lease, denial, .. } = &*archiver.archive;
     ask_witnesses(archiver, genesis, number, probe).await.inspect_err(|_| lease.end(number))?;
-    if !denials.is_awaited(number) {
+    if !denial.is_awaited(number) {
         lease.renew(number, asked);
     }
     Ok(())
@@ -364,14 +365,12 @@ fn members(view: &View) -> Vec<&NodeRecord> {
 /// With three zones or more, the loss of one must leave a majority of it.
 fn panel(members: Vec<&NodeRecord>) -> Vec<&NodeRecord> {
     let mut panel = members;
-    let mut older_in_zone = BTreeMap::new();
-    panel
-        .sort_by_cached_key(|it| *older_in_zone.entry(&it.profile.zone).and_modify(|n| *n += 1).or_insert(0));
+    let zones = take_zones_in_turn(&mut panel, |it| &it.profile.zone);
     panel.truncate(PANEL);
     let has_half = |panel: &[&NodeRecord], zone| {
         2 * panel.iter().filter(|it| it.profile.zone == zone).count() >= panel.len()
     };
-    while older_in_zone.len() >= 3 && older_in_zone.keys().any(|zone| has_half(&panel, zone.as_str())) {
+    while zones.len() >= 3 && zones.iter().any(|zone| has_half(&panel, *zone)) {
         panel.pop();
     }
     panel

@@ -88,7 +88,7 @@ impl Verifier {
         sleep(self.pause()).await;
         match self.verify(archive, walk, &extent, self.may_read_whole()).await {
             Ok(next) => (!rand::random_ratio(1, FILES_PER_JUMP)).then_some(next),
-            Err(error) if error.is_transient() => Some(walk),
+            Err(error) if error.is_outage() => Some(walk),
             Err(_) => {
                 let is_known = |file: DueFile| self.faults.iter().any(|(known, _)| known.file == file);
                 if self.faults.len() < MAX_FAULTS && !is_known(walk.file) {
@@ -108,7 +108,7 @@ impl Verifier {
         sleep(until_allowed.clamp(LOOK_AGAIN_AFTER, LOOK_AGAIN_WITHIN)).await;
         match self.verify(archive, walk, &extent, Depth::Everything).await {
             Ok(_) => _ = self.faults.remove(0),
-            Err(error) if error.is_transient() => {}
+            Err(error) if error.is_outage() => {}
             Err(error) => {
                 self.archiver.archive.health.set_lost_file(FileCheck::ReadBack, Some(error.to_string()))
             }

@@ -75,6 +75,14 @@ pub fn write(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> io::Resu
     Draft::new(path, readers)?.with(bytes)?.replace()
 }
 
+/// Removes a file, if it exists.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => sync_name(path),
+    }
+}
+
 /// The first text of the file that writing to `path` would destroy, by which a command can tell whether that file is
 /// its own. It is empty if there is no such file.
 pub fn head(path: &Path) -> io::Result<String> {

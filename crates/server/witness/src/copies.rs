@@ -7,18 +7,19 @@
 //! 3. Every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
 //!    behind. So a twin or an old disk does not lower a copy for long.
 //! 4. It retires when any store has the next epoch.
+//! 5. A store that a restore has left behind, and that has no copy, counts as down unless another store is an original.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::{BoxFuture, FutureExt, Shared, join_all, try_join};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tollgate_archive::{Archive, Heard, Store, WitnessCopy, hear_stores};
+use tollgate_archive::{Archive, Finding, Heard, Store, WitnessCopy, hear_stores};
 use tollgate_witness_rules::{Record, Standing, Witness};
 
 use crate::ClusterId;
@@ -76,11 +77,15 @@ impl CopyFigures {
     }
 }
 
+/// It outlives those who stop waiting for it, so that a mount which hangs keeps only one thread.
+type OpeningCopy = Shared<BoxFuture<'static, WitnessCopy>>;
+
 /// Keeps the copy in one store.
 struct Copier {
     number: usize,
-    /// It outlives those who stop waiting for it, so that a mount which hangs keeps only one thread.
-    copy: Shared<BoxFuture<'static, WitnessCopy>>,
+    copy: OpeningCopy,
+    /// Those of all stores.
+    copies: Vec<OpeningCopy>,
     /// The store, once the witness has taken whatever copy it has.
     heard: SetOnce<Archive>,
     has_copy: AtomicBool,
@@ -97,11 +102,23 @@ pub(crate) async fn keep(
     queue: DeskQueue,
     figures: Arc<CopyFigures>,
 ) {
-    let copiers = Vec::from_iter(stores.into_iter().enumerate().map(|(number, store)| {
+    let opening = stores.into_iter().map(|store| {
         let trouble = Arc::new(Trouble { location: store.location.clone(), last_logged: Mutex::default() });
-        let copy = open(store, cluster, name.clone(), trouble.clone()).boxed().shared();
-        let (heard, has_copy) = Default::default();
-        Copier { number, copy, heard, has_copy, trouble, queue: queue.clone(), figures: figures.clone() }
+        (open(store, cluster, name.clone(), trouble.clone()).boxed().shared(), trouble)
+    });
+    let (copies, troubles): (Vec<_>, Vec<_>) = opening.unzip();
+    let copiers = Vec::from_iter(troubles.into_iter().enumerate().map(|(number, trouble)| {
+        let (copy, copies, (heard, has_copy)) = (copies[number].clone(), copies.clone(), Default::default());
+        Copier {
+            number,
+            copy,
+            copies,
+            heard,
+            has_copy,
+            trouble,
+            queue: queue.clone(),
+            figures: figures.clone(),
+        }
     }));
     if copiers.is_empty() {
         tracing::warn!("this witness has no `archive`, and keeps no copy of its marks");
@@ -190,7 +207,9 @@ impl Copier {
 
     /// Gives the witness this store's copy, and returns that.
     async fn take(&self) -> Result<Option<Vec<Record>>> {
-        let Some(archived) = self.read().await? else { return Ok(None) };
+        let Some(archived) = self.read().await? else {
+            return self.check_not_left_behind().await.map(|()| None);
+        };
         let taken = archived.clone();
         let taking = self.queue.visit(|desk| {
             let was_retired = desk.witness.standing() == Standing::Retired;
@@ -202,6 +221,19 @@ impl Copier {
         taking.await.context(STOPPED)?;
         self.note_copy().await?;
         Ok(Some(archived))
+    }
+
+    /// A first copy in such a store would make the lack of one in the true stores look like a loss.
+    async fn check_not_left_behind(&self) -> Result<()> {
+        if !self.copy.clone().await.is_left_behind().await? {
+            return Ok(());
+        }
+        let is_original = async |copy: OpeningCopy| Ok(copy.await.is_in_original().await?.then_some(()));
+        match Finding::ask_all(Vec::from_iter(self.copies.iter().cloned().map(is_original))).await.is_found()
+        {
+            true => Ok(()),
+            false => bail!("a restore has left this store behind. Give the witness the new cluster's stores"),
+        }
     }
 
     async fn note_copy(&self) -> Result<()> {

@@ -6,7 +6,8 @@
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::{OnceCell, Semaphore};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tollgate_archive::{Archive, ArchiveLimits, Error, Probe};
@@ -30,7 +31,7 @@ pub struct ProbeSearch {
 }
 
 impl ProbeSearch {
-    /// Whether any store of the witness at `address` has the probe, or `None` if it cannot tell. Format 26 must be in use.
+    /// Whether the witness at `address` finds the probe in a store, or `None` if it can read none. Format 26 must be in use.
     pub async fn at(
         self,
         (identity, from): (&Identity, IpAddr),
@@ -69,26 +70,34 @@ impl Lookout {
     }
 
     pub fn answer(self: &Arc<Self>, channel: Arc<Channel>, search: ProbeSearch) {
-        let this = self.clone();
+        let (this, (verdict, so_far)) = (self.clone(), watch::channel(None));
         // It runs to its end, so that a mount that hangs is opened by one thread at a time.
-        let look = self.runtime.spawn(async move { this.sees(search).await });
+        let look = self.runtime.spawn(async move { this.look(search, verdict).await });
         self.runtime.spawn(async move {
-            let sees = timeout(search.patience(), look).await.ok().and_then(Result::ok).flatten();
+            _ = timeout(search.patience(), look).await;
+            let sees = *so_far.borrow();
             channel.answer(&Messages::of(&Reply::SeesProbe(sees)));
         });
     }
 
-    async fn sees(&self, ProbeSearch { probe, store, .. }: ProbeSearch) -> Option<bool> {
-        let (_permit, count) = (self.looks.try_acquire().ok()?, self.stores.len());
-        let mut verdict = (count > 0).then_some(false);
-        for number in (0..count).map(|step| (store as usize + step) % count) {
-            match self.has(number, probe).await {
-                Ok(true) => return Some(true),
-                Ok(false) => {}
-                Err(_) => verdict = None,
+    /// A store that fails or hangs has no say. A node that shares both is still seen in the other.
+    async fn look(&self, search: ProbeSearch, verdict: watch::Sender<Option<bool>>) {
+        let (Ok(_permit), count) = (self.looks.try_acquire(), self.stores.len()) else { return };
+        let mut unasked = (0..count).map(|step| (search.store as usize + step) % count);
+        let mut looks = FuturesUnordered::new();
+        loop {
+            looks.extend(unasked.next().map(|number| self.has(number, search.probe)));
+            let next = match unasked.len() {
+                0 => Ok(looks.next().await),
+                _ => timeout(search.patience() / 2, looks.next()).await,
+            };
+            if let Ok(Some(Ok(has))) = next {
+                verdict.send_replace(Some(has));
+            }
+            if matches!(next, Ok(None | Some(Ok(true)))) {
+                return;
             }
         }
-        verdict
     }
 
     async fn has(&self, number: usize, probe: Probe) -> anyhow::Result<bool> {

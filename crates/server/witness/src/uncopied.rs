@@ -2,8 +2,7 @@
 //!
 //! A roster may seat a witness during an outage. Without the note, its next start would take the lack of a copy for the loss of one.
 
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use tollgate_durable::Readers;
@@ -30,9 +29,6 @@ impl Uncopied {
     /// Call it once a store has a copy.
     pub fn withdraw(&mut self) -> io::Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
-        match fs::remove_file(path) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => tollgate_durable::sync_name(path).map(|()| self.0 = None),
-        }
+        tollgate_durable::remove(path).map(|()| self.0 = None)
     }
 }

@@ -282,6 +282,31 @@ async fn a_move_is_refused_while_only_the_old_stores_have_a_file_sound() {
 }
 
 #[tokio::test]
+async fn a_move_is_refused_while_the_copies_have_zeros_for_a_small_file() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    cluster.coins(1).await;
+    let (stores, epoch) = (cluster.local.archive_dirs(), names::epoch_folder(0));
+    let first_in = |folder: &str, ending: &str| {
+        let files = fs::read_dir(stores[0].join(&epoch).join(folder)).ok()?.flatten();
+        let mut names = files.map(|it| format!("{epoch}/{folder}/{}", it.file_name().display()));
+        names.find(|name| name.ends_with(ending))
+    };
+    let mut small_files = Vec::new();
+    for (folder, ending) in [("streams/00000000", "watermark"), ("notes", ".json"), ("witnesses", ".marks")] {
+        small_files.push(eventually(ending, async || first_in(folder, ending)).await);
+    }
+    cluster.local.cut_power();
+    let copies = cluster.copy_stores();
+    for name in small_files {
+        let sound = fs::read(stores[0].join(&name)).unwrap();
+        copies.iter().for_each(|store| fs::write(store.join(&name), vec![0; sound.len()]).unwrap());
+        assert!(refusal_of(tollgate(&cluster, MOVE)).contains(&name), "{name}");
+        fs::write(copies[1].join(&name), sound).unwrap();
+    }
+    assert!(tollgate(&cluster, MOVE).output().unwrap().status.success());
+}
+
+#[tokio::test]
 async fn a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_with_an_empty_disk() {
     let mut cluster = cluster_that_knows_its_stores().await;
     cluster.coins(6).await;
@@ -329,6 +354,49 @@ async fn nothing_is_dropped_into_clones_of_both_stores() {
     cluster.mount(&[0, 1, 2], &stores).await;
     cluster.wait_until_archived().await;
     assert_eq!(cluster.payments_in(&stores[0]).await, Some(1), "only the clones have it");
+}
+
+#[tokio::test]
+async fn nothing_is_dropped_into_clones_while_the_true_stores_are_away() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let (stores, clones) = (cluster.local.archive_dirs(), cut_the_power_and_clone_the_stores(&mut cluster));
+    cluster.mount(&[0, 1, 2], &clones).await;
+    cluster.coins(1).await;
+    let stays_denied = async |cluster: &TestCluster| {
+        for node in 0..3 {
+            cluster.own_alarm(node, "does not share its archive with the witnesses").await;
+        }
+        wait_for_probes(&clones[0].join(names::PROBES), 9).await;
+        assert_eq!(cluster.spool_records().await, Some(3), "only the clones have it");
+    };
+    eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
+        .await;
+    stays_denied(&cluster).await;
+    for store in &stores {
+        fs::rename(store, store.with_extension("away")).unwrap();
+        stays_denied(&cluster).await;
+    }
+    cluster.mount(&[0, 1, 2], &clones).await;
+    eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
+        .await;
+    stays_denied(&cluster).await;
+
+    stores.iter().for_each(|store| fs::rename(store.with_extension("away"), store).unwrap());
+    cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    assert_eq!(cluster.payments_in(&stores[0]).await, Some(1));
+}
+
+#[tokio::test]
+async fn one_true_store_is_enough_to_expose_clones() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let (stores, clones) = (cluster.local.archive_dirs(), cut_the_power_and_clone_the_stores(&mut cluster));
+    fs::rename(&stores[1], stores[1].with_extension("away")).unwrap();
+    // The witnesses have restarted, so the shards wait for that store.
+    let _may_wait = tokio::time::timeout(A_WHILE, cluster.mount(&[0, 1, 2], &clones)).await;
+    for node in 0..3 {
+        cluster.own_alarm(node, "does not share its archive with the witnesses").await;
+    }
 }
 
 #[tokio::test]

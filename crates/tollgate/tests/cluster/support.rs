@@ -50,11 +50,15 @@ impl TestCluster {
 
     pub async fn start_by(init: &[&str], shards: usize, spec: Spec) -> Self {
         let binary = env!("CARGO_BIN_EXE_tollgate").into();
-        let mut local = LocalCluster::temporary_by(
+        let local = LocalCluster::temporary_by(
             Spec { binary, shards: Some(shards), cores_per_node: Some(2), ..spec },
             |dir, spec| LocalCluster::create_by(dir, spec, init),
         )
         .unwrap();
+        Self::start_formed(local).await
+    }
+
+    pub async fn start_formed(mut local: LocalCluster) -> Self {
         let mut network = Network::default();
         for node in local.nodes().iter().chain(local.witnesses()).filter(|_| local.spec().proxied) {
             network.proxy(node.peer_address, node.peer_listen).await.unwrap();

@@ -31,6 +31,7 @@ use tollgate_topology::NodeId;
 pub(crate) use self::repair::checked_file;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
+pub(crate) use self::side_files::{side_file, side_files};
 pub use self::working::Answers;
 pub use self::writes::Writer;
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result, SealedPart};

@@ -127,7 +127,7 @@ impl Mirrors {
             }
             match outcome {
                 Ok(has_restored) => comparison.restored.extend(has_restored.then(|| name.to_string())),
-                Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
                 Err(_) if comparison.shows_a_fork() => {}
                 Err(error) => comparison.fault = Some(error),
             }
@@ -142,7 +142,7 @@ impl Mirrors {
         for (store, outcome) in self.stores.iter().zip(join_all(checks).await) {
             match outcome {
                 Ok(outcome) => passed = Some((store, outcome)),
-                Err(error) if error.is_transient() || store.check_unchanged().await.is_err() => {
+                Err(error) if error.is_outage() || store.check_unchanged().await.is_err() => {
                     outage = Some(Error::Busy)
                 }
                 Err(error) => faults.push(error),

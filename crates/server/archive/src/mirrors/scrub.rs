@@ -234,7 +234,7 @@ impl Scrub {
             // One file that cannot be read must not hold up the rest, but an outage must not have them all skipped.
             let has_room = self.progress.failed.len() < MAX_FAILED;
             let outcome = match outcome {
-                Err(error) if error.is_transient() && !has_room => return Err(error),
+                Err(error) if error.is_outage() && !has_room => return Err(error),
                 outcome => outcome,
             };
             let (name, size) = self.listed.pop_first().expect("it was just read");
@@ -265,7 +265,7 @@ impl Scrub {
         let Some(name) = failed.keys().nth(self.retries % failed.len().max(1)).cloned() else { return };
         (self.retries, step.requests) = (self.retries + 1, step.requests + 1);
         match stores.restore(&name).await {
-            Err(error) if error.is_transient() => {}
+            Err(error) if error.is_outage() => {}
             Err(error @ Error::Missing { .. }) if self.end > 0 => {
                 _ = self.faults.insert(name, error.to_string())
             }

@@ -9,10 +9,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 use tollgate_archive_rules::{EpochCut, Predecessor, names};
+use tollgate_payment::LedgerId;
+use tollgate_witness_rules::Record;
 
 use super::{Comparison, Mirrors};
 use crate::archive::decode_json;
-use crate::{Archive, Error, IdleMark, Result, frame, notes, restores, upgrade};
+use crate::{Archive, Error, IdleMark, Result, Store, frame, notes, restores, upgrade, witness_copy};
 
 /// An idle mark comes with its watermark.
 type SideFile = (Bytes, Option<u64>);
@@ -20,13 +22,13 @@ type SideFile = (Bytes, Option<u64>);
 impl Mirrors {
     /// Gives each side file to the stores in which it is absent or damaged.
     pub async fn mend_side_files(&self) -> Result<Comparison> {
-        let listed = self.on_all(|archive| archive.side_files(archive.epoch().number)).await?;
+        let listed = self.on_all(|archive| side_files(&archive.store, archive.epoch().number)).await?;
         let names = BTreeSet::from_iter(listed.concat());
         let mut comparison = Comparison { requests: names.len(), ..Comparison::default() };
         for name in names {
             match self.mend_side_file(&name).await {
                 Ok(has_restored) => comparison.restored.extend(has_restored.then_some(name)),
-                Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
                 Err(error) => comparison.fault = Some(error),
             }
         }
@@ -121,51 +123,14 @@ impl Mirrors {
 }
 
 impl Archive {
-    /// The names that side files have, or may have, while `present` is the latest epoch.
-    pub(crate) async fn side_files(&self, present: u32) -> Result<Vec<String>> {
-        // An upgrade deletes notes, and a restore its claim, only before their epoch has begun.
-        let mut folders = vec![upgrade::NOTES.to_owned(), names::LOSSES.to_owned()];
-        folders.extend((1..=present).map(restores::claims_folder));
-        let mut files = vec![restores::DRILL.to_owned()];
-        for epoch in 0..=present {
-            let (top, compared) = (names::epoch_folder(epoch), [names::streams(epoch), names::ids(epoch)]);
-            let is_wanted = |name: &String| {
-                !compared.contains(name) && !names::is_kept_by_its_writers(&name[top.len() + 1..])
-            };
-            files.extend(self.store.files(&top).await?.into_iter().filter(is_wanted));
-            let inner = self.store.folders(&top).await?;
-            folders.extend(inner.iter().map(|it| format!("{top}/{it}")).filter(is_wanted));
-            if epoch < present {
-                let shards = self.store.numbered_folders(&names::streams(epoch), 16).await?;
-                files.extend(shards.into_iter().map(|shard| names::idle_mark(epoch, shard)));
-            }
-        }
-        for folder in folders {
-            files.extend(self.store.list(&folder).await?);
-        }
-        Ok(files)
-    }
-
-    /// It is checked if it has a checksum.
-    pub(crate) async fn side_file(&self, name: &str) -> Result<Option<SideFile>> {
-        let Some(file) = self.store.get(name).await? else { return Ok(None) };
-        if name.ends_with("/watermark") {
-            let IdleMark { watermark, .. } = frame::decode(name, self.ledger(), &file)?;
-            return Ok(Some((file, Some(watermark))));
-        } else if name.ends_with(".disk") {
-            frame::decode::<u64>(name, self.ledger(), &file)?;
-        } else if name.starts_with(&(notes::folder(self.epoch().number) + "/")) && name.ends_with(".json") {
-            decode_json::<IgnoredAny>(name, Some(self.ledger()), &file)?;
-        } else if name.starts_with(upgrade::NOTES) {
-            frame::decode::<Vec<u8>>(name, self.ledger(), &file)?;
-        }
-        Ok(Some((file, None)))
+    async fn side_file(&self, name: &str) -> Result<Option<SideFile>> {
+        side_file(&self.store, self.ledger(), self.epoch().number, name).await
     }
 
     /// What is wrong with each side file that is damaged.
     pub(crate) async fn damaged_side_files(&self) -> Result<Vec<Error>> {
         let (present, mut faults) = (self.epochs().await?.last().map_or(0, |it| it.number), Vec::new());
-        for name in self.side_files(present).await? {
+        for name in side_files(&self.store, present).await? {
             match self.side_file(&name).await {
                 Err(error) if error.is_transient() => return Err(error),
                 checked => faults.extend(checked.err()),
@@ -173,4 +138,52 @@ impl Archive {
         }
         Ok(faults)
     }
+}
+
+/// The names that side files have, or may have, while `present` is the latest epoch.
+pub(crate) async fn side_files(store: &Store, present: u32) -> Result<Vec<String>> {
+    // An upgrade deletes notes, and a restore its claim, only before their epoch has begun.
+    let mut folders = vec![upgrade::NOTES.to_owned(), names::LOSSES.to_owned()];
+    folders.extend((1..=present).map(restores::claims_folder));
+    let mut files = vec![restores::DRILL.to_owned()];
+    for epoch in 0..=present {
+        let (top, compared) = (names::epoch_folder(epoch), [names::streams(epoch), names::ids(epoch)]);
+        let is_wanted = |name: &String| {
+            !compared.contains(name) && !names::is_kept_by_its_writers(&name[top.len() + 1..])
+        };
+        files.extend(store.files(&top).await?.into_iter().filter(is_wanted));
+        let inner = store.folders(&top).await?;
+        folders.extend(inner.iter().map(|it| format!("{top}/{it}")).filter(is_wanted));
+        if epoch < present {
+            let shards = store.numbered_folders(&names::streams(epoch), 16).await?;
+            files.extend(shards.into_iter().map(|shard| names::idle_mark(epoch, shard)));
+        }
+    }
+    for folder in folders {
+        files.extend(store.list(&folder).await?);
+    }
+    Ok(files)
+}
+
+/// It is checked if it has a checksum.
+pub(crate) async fn side_file(
+    store: &Store,
+    ledger: LedgerId,
+    present: u32,
+    name: &str,
+) -> Result<Option<SideFile>> {
+    let Some(file) = store.get(name).await? else { return Ok(None) };
+    if name.ends_with("/watermark") {
+        let IdleMark { watermark, .. } = frame::decode(name, ledger, &file)?;
+        return Ok(Some((file, Some(watermark))));
+    } else if name.ends_with(".disk") {
+        frame::decode::<u64>(name, ledger, &file)?;
+    } else if name.starts_with(&(notes::folder(present) + "/")) && name.ends_with(".json") {
+        decode_json::<IgnoredAny>(name, Some(ledger), &file)?;
+    } else if name.starts_with(&(witness_copy::folder(present) + "/")) && name.ends_with(".marks") {
+        frame::decode::<Vec<Record>>(name, ledger, &file)?;
+    } else if name.starts_with(upgrade::NOTES) {
+        frame::decode::<Vec<u8>>(name, ledger, &file)?;
+    }
+    Ok(Some((file, None)))
 }

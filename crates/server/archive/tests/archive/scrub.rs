@@ -158,6 +158,40 @@ async fn a_file_that_no_store_has_sound_is_remembered_and_holds_up_no_other() {
 }
 
 #[tokio::test]
+async fn an_unmount_in_a_pass_is_no_damage_and_has_no_file_skipped() {
+    let (sites, names) = with_segments(60).await;
+    let old = sites.node(1).await;
+    let end = old.segment_holding(0, 0, 599, 600).await.unwrap().unwrap().header().end;
+    let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(1_000), ids_from: EXPIRY });
+    for site in &sites.0 {
+        let archive = site.open().await;
+        archive.close_stream(end, 1_000).await.unwrap();
+        let epoch = Epoch { number: 1, predecessor: predecessor.clone(), ..Epoch::first([IdRange::ALL]) };
+        archive.begin_epoch(&epoch).await.unwrap();
+    }
+    let node = node_in_epoch(1, &sites.0.each_ref().map(|site| site.store.clone()), 1).await;
+    damage(&sites, &names, 50, 0);
+    let mut scrub = scrub_of_stream(&node, START).await;
+    scrub.step(&node, START, LIMIT_S).await.unwrap();
+
+    let away = tempfile::tempdir().unwrap();
+    fs::rename(&sites.0[1].root, &away).unwrap();
+    for _ in 0..10 {
+        _ = scrub.step(&node, START, LIMIT_S).await;
+        assert_eq!(scrub.fault(), None);
+    }
+    fs::rename(&away, &sites.0[1].root).unwrap();
+    let mut restored = Vec::new();
+    loop {
+        let step = scrub.step(&node, START, LIMIT_S).await.unwrap();
+        restored.extend(step.restored);
+        if step.has_ended_pass {
+            return assert_eq!(restored, [names[50].clone()]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn every_folder_belongs_to_one_shard_however_the_shards_are_split() {
     let (sites, _) = with_segments(1).await;
     let node = sites.node(1).await;

@@ -83,6 +83,33 @@ async fn a_witness_that_was_seated_during_an_outage_writes_its_first_copy_after_
     until(async || archived_count(&site, 0).await == Some(1)).await;
 }
 
+#[tokio::test]
+async fn a_witness_begins_no_copy_in_a_store_that_a_restore_left_behind_unless_another_is_an_original() {
+    let mut site = Site::new(3).await;
+    let stores = site.stores.clone();
+    let open = |number: usize| Store::directory(&stores[number]).unwrap();
+    let left = Archive::open(open(0), CLUSTER.ledger, 0, ArchiveLimits::default()).await.unwrap();
+    left.declare_left_behind().await.unwrap();
+    Archive::declare_original(&open(1)).await.unwrap();
+
+    site.stores = stores[..1].into();
+    let (witness, mut node) = (site.start().await, site.node());
+    let naming = naming_mark(&mut node, 1, 1).await;
+    node.ask(naming).await;
+    until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 2)).await;
+    assert_eq!((node.ask(None).await.standing, archived_count(&site, 0).await), (Standing::Unchecked, None));
+    witness.stop().await;
+
+    site.stores = stores[1..].into();
+    let witness = site.start().await;
+    node.read_until(Standing::Checked).await;
+    witness.stop().await;
+
+    site.stores = stores[..2].into();
+    let _witness = site.start().await;
+    until(async || archived_count(&site, 0).await == Some(1)).await;
+}
+
 /// A link that leads nowhere reads as empty, and takes no file.
 #[tokio::test]
 async fn a_witness_that_never_had_a_copy_is_checked_without_writing_one() {
