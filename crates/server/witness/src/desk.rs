@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, time::Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tokio::sync::{mpsc, oneshot};
 use tollgate_mesh::{Channel, Messages};
 use tollgate_pki::{Certificate, Identity, Role};
@@ -41,6 +41,8 @@ pub struct Desk {
     refused: usize,
     /// Set until it knows which nodes are removed.
     pub(crate) hearing: Option<Hearing>,
+    /// A sound node has shown a reply that this start has forgotten. Nothing more may leave the desk.
+    is_reverted: bool,
     pub(crate) copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
     started: Instant,
@@ -84,6 +86,7 @@ impl Desk {
         let desk = Self {
             refused: 0,
             hearing: None,
+            is_reverted: false,
             witness,
             disk,
             uncopied,
@@ -108,6 +111,7 @@ impl Desk {
         while self.jobs.recv_many(&mut jobs, usize::MAX).await > 0 {
             for job in jobs.drain(..) {
                 match job {
+                    _ if self.is_reverted => {}
                     Job::Visit(visitor) => visits.push(visitor(&mut self)),
                     Job::Request(channel, request) => {
                         let Some(request) = self.screen(&channel.peer, request) else { continue };
@@ -120,6 +124,10 @@ impl Desk {
                     }
                 }
             }
+            ensure!(
+                !self.is_reverted,
+                "it was reverted with its memory, since a node has a reply that it has forgotten. Start it again"
+            );
             let may_pause = !std::mem::take(&mut has_paused) && self.witness.has_unsynced();
             if let Some(pause) = self.gathering.pause().filter(|_| may_pause) {
                 tokio::time::sleep(pause).await;
@@ -160,7 +168,10 @@ impl Desk {
 
     pub(crate) fn end_hearing(&mut self, revoked: BTreeSet<String>) {
         self.witness.revoke(revoked);
-        self.hearing = None;
+        for held in self.hearing.take().map_or_else(Vec::new, |it| it.into_held(self.witness.revoked())) {
+            self.witness.note_rotation(held.last_rotation);
+            self.is_reverted |= held.shows_revert;
+        }
     }
 
     /// What is left of a request whose sender is, or may be, removed.
@@ -177,11 +188,23 @@ impl Desk {
             Request::Revoke(names) if !names.is_empty() => {
                 (hearing.hear(&peer.name, names), Some(Request::Revoke(BTreeSet::new())))
             }
-            _ => return Some(request),
+            &Request::NoteRotation(number) => {
+                let held = hearing.held_for(&peer.name);
+                held.last_rotation = number.max(held.last_rotation);
+                (None, Some(Request::NoteRotation(0)))
+            }
+            &Request::Remind(receipt) if self.witness.has_forgotten(receipt) => {
+                hearing.held_for(&peer.name).shows_revert = true;
+                (None, None)
+            }
+            // A raise repeats it until the status shows the format.
+            Request::RequireFormat(_) => (None, Some(Request::Status)),
+            Request::Revoke(_) | Request::Remind(_) | Request::Status => return Some(request),
+            Request::AllMarks { .. } | Request::AdmitRestore(_) | Request::SeekProbe(_) => return None,
         };
         let Some(revoked) = revoked else { return harmless };
         self.end_hearing(revoked);
-        Some(request)
+        (!self.is_reverted).then_some(request)
     }
 
     fn answer(&mut self, request: Request) -> io::Result<Reply> {
@@ -190,12 +213,10 @@ impl Desk {
                 wall_clock: tollgate_process::wall_clock(),
                 ..self.witness.answer(request)
             }),
-            Request::Remind(receipt) if self.witness.has_forgotten(receipt) => {
-                return Err(io::Error::other(
-                    "it was reverted with its memory, since a node has a reply that it has forgotten. Start it again",
-                ));
+            Request::Remind(receipt) => {
+                self.is_reverted |= self.witness.has_forgotten(receipt);
+                Reply::Reminded
             }
-            Request::Remind(_) => Reply::Reminded,
             Request::Status => Reply::Status(self.status()),
             Request::AdmitRestore(stores) => Reply::RivalRestore(self.witness.admit_restore(stores)),
             Request::AllMarks { retires } => {

@@ -1,6 +1,7 @@
 //! A real witness and a node's client, over sockets and on files.
 
 mod copies;
+mod hearing;
 mod serving;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -32,6 +33,8 @@ struct Site {
     stores: Vec<PathBuf>,
     /// If this is set, each start is the first one again, as if it were resumed from a snapshot.
     incarnation: Option<Incarnation>,
+    /// If this is set, it starts as if no store had answered in time.
+    is_unaware: bool,
 }
 
 struct Node {
@@ -56,6 +59,7 @@ impl Site {
             address: (host, 7290).into(),
             stores,
             incarnation: None,
+            is_unaware: false,
         };
         create_disk(
             &site.folder.path().join("founding"),
@@ -100,7 +104,7 @@ impl Site {
             data_dir: self.data_dir(),
             founding_data,
             stores: stores.collect(),
-            revoked: Some(Default::default()),
+            revoked: (!self.is_unaware).then(Default::default),
         };
         // The port of a witness that has stopped is closed by another thread, or by a child that another test is starting.
         let mut listener = None;
@@ -109,7 +113,11 @@ impl Site {
     }
 
     fn node_identity(&self) -> Identity {
-        Identity::new(&self.authority.issue("n", &[], SystemTime::now() + 60 * LONG).unwrap()).unwrap()
+        self.identity_of("n")
+    }
+
+    fn identity_of(&self, node: &str) -> Identity {
+        Identity::new(&self.authority.issue(node, &[], SystemTime::now() + 60 * LONG).unwrap()).unwrap()
     }
 
     fn node(&self) -> Node {
@@ -117,11 +125,14 @@ impl Site {
     }
 
     fn node_expecting(&self, name: &str, cluster: ClusterId) -> Node {
+        self.node_as(self.node_identity(), name, cluster)
+    }
+
+    fn node_as(&self, identity: Identity, name: &str, cluster: ClusterId) -> Node {
         let (sender, replies) = mpsc::unbounded_channel();
-        let client =
-            WitnessClient::new(self.node_identity(), Ipv4Addr::UNSPECIFIED.into(), cluster, move |it| {
-                _ = sender.send(it)
-            });
+        let client = WitnessClient::new(identity, Ipv4Addr::UNSPECIFIED.into(), cluster, move |it| {
+            _ = sender.send(it)
+        });
         client.set_addresses([WitnessAddress {
             id: ID,
             name: name.into(),
