@@ -18,4 +18,4 @@ Followers tell their leader of starts that the roster does not name. A name only
 
 The directory's members pass reports and commands on to its leader, which sends its answers and orders back the same way. We did not use the mesh's relays, since they exist only on a grid, and any node may be one.
 
-That first caused a worse bug, which a second tester (a model) found. A node that reached only its own zone stayed up by the detour, so its replicas were never rebuilt. Such a report now counts only while one of the node's replicas leads, or answers its leader promptly. [We first asked that of all of them](cut-link-stops-repairs.md). A node that is both cut and slow still passes for down. The test is `a_node_that_reaches_a_member_of_the_directory_and_none_of_its_partners_is_down`.
+That first caused a worse bug, which a second tester (a model) found. A node that reached only its own zone stayed up by the detour, so its replicas were never rebuilt. Such a report now counts only while one of the node's replicas leads, or answers its leader promptly. [We first asked that of all of them](cut-link-stops-repairs.md). [A slow node needed more](cut-link-stalls-a-drain.md). The test is `a_node_that_reaches_a_member_of_the_directory_and_none_of_its_partners_is_down`.

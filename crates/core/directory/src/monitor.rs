@@ -255,11 +255,15 @@ impl ClusterMonitor {
             && self.unreported.get(&group).is_some_and(|&since| now >= since + 2 * DOWN_AFTER)
     }
 
-    /// Whether the node's replica leads, or its leader has lately reported it as a voter that answers promptly.
+    /// Whether the node's replica leads, answers its leader promptly, or at least hears it and keeps up with its log.
     pub fn takes_part(&self, now: Now, node: NodeId, replica: &ReplicaReport) -> bool {
         let hears_it = |it: &GroupFigures| {
             let is_voter = it.report.route.membership.voters().any(|id| id.node == node);
-            is_voter && it.is_fresh(now) && it.leader != node && !it.report.slow_voters.contains(&node)
+            let keeps_up = replica.route.leader == Some(it.leader)
+                && replica.ledger_time > Timestamp::ZERO
+                && replica.ledger_time + DOWN_AFTER >= it.report.ledger_time;
+            let is_prompt = !it.report.slow_voters.contains(&node);
+            is_voter && it.is_fresh(now) && it.leader != node && (is_prompt || keeps_up)
         };
         replica.state == ReplicaState::Leading || self.figures(replica.route.group).is_some_and(hears_it)
     }

@@ -25,7 +25,7 @@ pub(super) struct Mover {
     id: ReplicaId,
     /// An order from the directory that has yet to be carried out, and when it arrived.
     order: Option<(GroupChange, Now)>,
-    /// The last repair that lapsed because its new node did not answer.
+    /// The last move that lapsed because its new node did not answer.
     lapsed: Option<GroupChange>,
 }
 
@@ -64,22 +64,23 @@ impl Mover {
         }
         let leader = Leadership { id: self.id, now: io.now, raft, membership, heard };
         if io.stopping {
-            hand_over(&leader)
+            hand_over(&leader, membership.leaving)
         } else if let Some((order, since)) = order {
             let step = self.carry_out(io, (order.step, since), &leader, state);
             self.order = (step.is_err() && io.now < since + ALIVE_FOR).then_some((order, since));
-            let is_repair = matches!(order.step, ChangeKind::Move { from, .. }
-                if from.and_then(|it| membership.on(it)).is_none_or(|it| it.id != self.id && !leader.is_alive(it.id)));
-            if step.is_err() && self.order.is_none() && is_repair && state.open_split.is_none() {
+            let has_lapsed = step.is_err() && self.order.is_none() && state.open_split.is_none();
+            if let (true, ChangeKind::Move { from, .. }) = (has_lapsed, order.step) {
                 // The directory still hears that node if it orders the same again, so another voter may reach it.
                 let is_repeated = self.lapsed.replace(order) == Some(order);
-                return is_repeated.then(|| hand_over(&leader)).flatten();
+                // The planner would take the leadership straight back from the voter that is to leave.
+                let leaving = from.and_then(|it| membership.on(it)).map(|it| it.id);
+                return is_repeated.then(|| hand_over(&leader, leaving.or(membership.leaving))).flatten();
             }
             step.ok()?
         } else if let Some(learner) = membership.learner() {
             advance_learner(io, learner, &leader).map(MoveStep::Propose)
         } else if membership.leaving? == self.id {
-            hand_over(&leader)
+            hand_over(&leader, membership.leaving)
         } else {
             // A joint membership needs two majorities, so leave it as soon as possible.
             reached("move: a member removed");
@@ -180,8 +181,8 @@ fn can_spare<D: Disk>(leader: &Leadership<D>, leaving: ReplicaId, lately: Durati
     staying.iter().filter(is_ready).count() >= if is_live { staying.len() } else { voters / 2 + 1 }
 }
 
-fn hand_over<D: Disk>(leader: &Leadership<D>) -> Option<MoveStep> {
-    let is_fit = |&id: &ReplicaId| leader.is_caught_up(id) && Some(id) != leader.membership.leaving;
+fn hand_over<D: Disk>(leader: &Leadership<D>, leaving: Option<ReplicaId>) -> Option<MoveStep> {
+    let is_fit = |&id: &ReplicaId| leader.is_caught_up(id) && Some(id) != leaving;
     let successor = leader.membership.voters().filter(is_fit).max_by_key(|&id| leader.raft.matched(id))?;
     reached("move: leadership handed over");
     Some(MoveStep::HandOver(successor))
