@@ -245,7 +245,12 @@ impl<'a> Parts<'a> {
             tokio::spawn(voters::follow_voters(peer_views.clone()));
         }
         let profile = config.profile(&identity.certificate().name);
-        tokio::spawn(upkeep::announce_addresses(self.id, profile, view.subscribe(), lanes.clone()));
+        tokio::spawn(upkeep::announce_addresses(
+            profile,
+            view.subscribe(),
+            peer_views.clone(),
+            config.data_dir.clone(),
+        ));
         let data_dir = DataDir(config.data_dir.clone());
         tokio::spawn(upkeep::save_view(
             data_dir,

@@ -16,7 +16,8 @@ use tollgate_pki::Identity;
 use tollgate_process::exit_superseded;
 
 use crate::peer_call::{PeerCall, ViewQuery, Wanted};
-use crate::{config::NodeConfig, data_dir::DataDir, life::listen, peer_views::ViewAnswer};
+use crate::peer_views::{PeerViews, ViewAnswer};
+use crate::{config::NodeConfig, data_dir::DataDir, life::listen};
 
 const NOTE: &str = "superseded";
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -28,6 +29,18 @@ pub fn exit(data_dir: &Path, evidence: &str) -> ! {
     // Without the note, the next start costs the other process its place, and nothing more.
     _ = std::fs::write(data_dir.join(NOTE), evidence);
     exit_superseded(evidence)
+}
+
+/// Exits if another process answers as this node at `address`, which the directory has taken in place of this one's.
+pub async fn exit_if_displaced(peers: &PeerViews, data_dir: &Path, address: &str) {
+    if call(&peers.identity, peers.peer_ip, address, &PeerCall::Identify.encode()).await == Some(peers.id) {
+        exit(data_dir, &format!("the directory now has it at {address}"));
+    }
+}
+
+async fn call<T: BorshDeserialize>(identity: &Identity, from: IpAddr, to: &str, request: &[u8]) -> Option<T> {
+    let call = tollgate_mesh::call(identity, from, to, request);
+    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
 }
 
 /// Exits if the last process on this disk was superseded, and the other still answers. Call it before listening.
@@ -55,8 +68,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     async fn call<T: BorshDeserialize>(&self, address: &str, request: &[u8]) -> Option<T> {
-        let call = tollgate_mesh::call(self.identity, self.from, address, request);
-        borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
+        call(self.identity, self.from, address, request).await
     }
 
     async fn exit_if_at(&self, address: String) {

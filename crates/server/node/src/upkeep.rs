@@ -1,13 +1,14 @@
 //! Background tasks: following the cluster's view, reloading certificates, and measuring memory and traffic.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_admission::{Admission, Meters};
 use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeLifecycle, NodeProfile, NodeRecord, View};
 use tollgate_mesh::Mesh;
@@ -20,7 +21,8 @@ use tollgate_witness::{REVOCATIONS_FORMAT, ROTATIONS_FORMAT, WitnessAddress, Wit
 use crate::data_dir::{DataDir, die_of};
 use crate::footprint::{Footprint, forgo_huge_pages, purge};
 use crate::limits::{MemoryLimit, admission_room};
-use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
+use crate::peer_views::{DirectorySearch, PeerViews};
+use crate::{lanes::Lanes, superseded, tokens::Access};
 
 pub const REMOVED: &str = "it has been removed from the cluster";
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
@@ -56,26 +58,47 @@ pub fn check_profile(id: NodeId, ours: &NodeProfile, view: &View) -> Result<()> 
 }
 
 /// Tells the directory the node's addresses, whenever its view has others.
+///
+/// Only replicas order a node's starts. So a node that has none takes the loss of its addresses to a live twin as proof that the twin
+/// started later.
 pub async fn announce_addresses(
-    id: NodeId,
     ours: NodeProfile,
     mut views: watch::Receiver<Arc<View>>,
-    lanes: Lanes,
+    peers: Arc<PeerViews>,
+    data_dir: PathBuf,
 ) {
-    let NodeProfile { peer_address, api_address, .. } = ours;
-    let differs =
-        |it: &NodeRecord| it.profile.peer_address != peer_address || it.profile.api_address != api_address;
+    let (NodeProfile { peer_address, api_address, .. }, id, lanes) = (ours, peers.id, &peers.lanes);
+    let differs = |view: &Arc<View>| {
+        let known = view.node(id).map(|it| &it.profile);
+        known.is_some_and(|it| it.peer_address != peer_address || it.api_address != api_address)
+    };
     let command = DirectoryCommand::SetAddresses {
         node: id,
         peer_address: peer_address.clone(),
         api_address: api_address.clone(),
     };
-    while views.wait_for(|view| view.node(id).is_some_and(differs)).await.is_ok() {
-        match lanes.command(command.clone()).await {
-            Ok(_) => tracing::info!(peer_address, api_address, "the directory has this node's new addresses"),
-            Err(error) => tracing::warn!(%error, "cannot tell the directory of this node's new addresses"),
+    // The view from the disk does not show what the directory had when this process started.
+    while lanes.stats().await.is_directory_silent && !differs(&views.borrow()) {
+        sleep(MEASURE_EVERY).await;
+    }
+    let mut was_listed = !differs(&views.borrow());
+    while let Ok(view) = views.wait_for(differs).await.map(|it| it.clone()) {
+        let has_replica = view.routes().any(|it| it.membership.on(id).is_some());
+        let listed = view.node(id).map(|it| &it.profile.peer_address).filter(|&it| *it != peer_address);
+        if let Some(address) = listed.filter(|_| was_listed && !has_replica) {
+            superseded::exit_if_displaced(&peers, &data_dir, address).await;
         }
-        sleep(ANNOUNCE_EVERY).await;
+        if let Err(error) = lanes.command(command.clone()).await {
+            tracing::warn!(%error, "cannot tell the directory of this node's new addresses");
+        }
+        let sees_own = async {
+            let seen = timeout(ANNOUNCE_EVERY, views.wait_for(|it| !differs(it))).await;
+            let log = |_: &_| {
+                tracing::info!(peer_address, api_address, "the directory has this node's new addresses")
+            };
+            seen.inspect(log).is_ok()
+        };
+        (was_listed, ()) = tokio::join!(sees_own, sleep(ANNOUNCE_EVERY));
     }
 }
 

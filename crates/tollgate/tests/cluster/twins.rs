@@ -226,3 +226,31 @@ async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_beco
     let answer = cluster.via(laggard).with_deadline(2 * A_WHILE).submit(&second).await;
     assert!(matches!(answer, Err(Error::InDoubt(..))), "the second spend was answered with {answer:?}");
 }
+
+#[tokio::test]
+async fn the_earlier_twin_of_a_node_without_replicas_exits() {
+    let mut cluster = TestCluster::start().await;
+    let validator = cluster.local.add_node().unwrap();
+    cluster.local.node_mut(validator).set("role", "validator");
+    cluster.local.start().await.unwrap();
+    let (_dir, mut copy) = back_up(&mut cluster, validator).await;
+    let original = cluster.local.node(validator).peer_address.to_string();
+    let address = format!("{}:7309", cluster.local.node(validator).peer_listen.ip());
+    ["peer_listen", "peer_address"].iter().for_each(|key| copy.node_mut(validator).set(key, &address));
+
+    cluster.local.node_mut(validator).kill();
+    let earlier = copy.node_mut(validator);
+    earlier.start().unwrap();
+    let is_listed =
+        async || earlier.log_tail(usize::MAX).contains("has this node's new addresses").then_some(());
+    eventually("its announcement", is_listed).await;
+
+    // The later one's disk has its own address, and it must not take the loss of that as proof.
+    cluster.local.start().await.unwrap();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit").code(), Some(3));
+    eventually("the later one's address", async || {
+        (cluster.admin(0).status().await.ok()?.nodes[validator].peer_address == original).then_some(())
+    })
+    .await;
+    assert!(cluster.local.node_mut(validator).is_running());
+}
