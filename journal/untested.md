@@ -12,7 +12,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| A witness that has yet to learn of removals takes a removed node's `NoteRotation`, `RequireFormat` and `Remind`. | `Desk::screen` |
 | A revoked admin who kept `ca.key` can abandon witnesses and rebuild. | [manual](../docs/deployment.md) |
 | A node that is paused with both its clocks serves a revoked token for the rest of its lease. Reverted voters of the directory give one the status. | [entry](decisions/lease-from-any-shard.md) |
 
@@ -20,15 +19,11 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| A drain stalls if a shard's leader is cut from the new node. A node that is cut from the directory's leader passes for down if it is slow, or if that leader leads all its groups. A tester has shown both. | [entry](fixed-bugs/cut-link-stops-repairs.md) |
-| `ledger_time_wrong` leaves the ten minutes of doubt out of its estimate. | `lane/src/clocks.rs` |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | Coins of a shard that is over four minutes ahead get `too_early` elsewhere. | [entry](fixed-bugs/lead-spreads.md) |
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
-| Twins of a node that only validates both go on, and payments through them wait for seconds. A tester has shown it. | `multiraft/src/replica/supersede.rs` |
-| A follower that is cut from its leader raises `awaiting_witnesses`, though its shard commits. | [entry](fixed-bugs/cut-link-stops-repairs.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 

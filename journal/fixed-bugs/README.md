@@ -49,6 +49,7 @@
 - [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
+- [One cut link stalled a drain, or the repairs on a slow node](cut-link-stalls-a-drain.md)
 - [One cut link still stopped repairs](cut-link-stops-repairs.md)
 - [Nodes that were cut off during a move of the archive dropped payments into the old stores](cut-off-during-a-move.md)
 - [Behind nginx, a statement that was cut short looked whole](cut-statement-looks-whole.md)
@@ -189,6 +190,7 @@
 - [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
+- [Two alarms misled about a wait](misleading-waits.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
 - [`move-archive` passed copies whose small files were zeros](move-passes-zeroed-small-files.md)
 - [`move-archive` passed a copy that was filled with zeros](move-passes-zeros.md)
@@ -422,6 +424,7 @@
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
 - [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)
 - [Twins that each reach one store stop their shards for good](twins-with-a-store-each.md)
+- [Twins of a node without replicas both went on](twins-without-replicas.md)
 - [Two clocks alone could not show that a shard is hours behind](two-clocks-after-outage.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
 - [Two wrong clocks of six expired payments early](two-clocks-expire-early.md)
@@ -434,6 +437,7 @@
 - [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
 - [In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard](unapplied-split-casts-no-vote.md)
+- [A witness that had yet to learn of removals took a removed node's other requests](unaware-witness-takes-other-requests.md)
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)

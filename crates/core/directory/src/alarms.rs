@@ -1,8 +1,8 @@
 //! What an operator should know about, in words that say what to do.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
+use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED, doubt_after_start};
 use tollgate_topology::{GroupId, Now};
 
 use crate::{
@@ -43,6 +43,9 @@ fn reported(cluster: &ClusterModel) -> Vec<Alarm> {
         if alarm.kind == AlarmKind::PeerUnreachable && !is_steady() {
             continue;
         }
+        if alarm.kind == AlarmKind::AwaitingWitnesses && is_only_cut_from_its_leader(cluster, alarm) {
+            continue;
+        }
         by_kind.entry(alarm.kind).and_modify(|(_, others)| *others += 1).or_insert((alarm, 0));
     }
     let sum_up = |(first, others): (&Alarm, usize)| match others {
@@ -50,6 +53,17 @@ fn reported(cluster: &ClusterModel) -> Vec<Alarm> {
         _ => Alarm { message: format!("{} (and likewise {others} more)", first.message), ..first.clone() },
     };
     by_kind.into_values().map(sum_up).collect()
+}
+
+/// A follower that hears no leader finds marks that it lacks, and cannot tell whether others go on committing.
+fn is_only_cut_from_its_leader(cluster: &ClusterModel, alarm: &Alarm) -> bool {
+    let Some((node, group)) = alarm.node.zip(alarm.group) else { return false };
+    let heard = cluster.hosts.iter().find(|host| host.id == node).and_then(|host| host.heard);
+    let commits = |group: &GroupInfo| {
+        group.leader.is_some() && group.report.and_then(|it| it.roster).is_some_and(|it| it.is_marked)
+    };
+    heard.and_then(|it| it.replica(group)).is_some_and(|it| it.route.leader.is_none())
+        && cluster.groups_on(node).all(commits)
 }
 
 fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
@@ -103,12 +117,17 @@ fn of_ledger_time(shards: &[ShardStatus]) -> Option<Alarm> {
     } else {
         format!(
             "{seconds} s behind the clocks. If they are wrong, correct them at once. If the cluster was off, it \
-             will catch up by itself in {} s",
-            seconds / u64::from(LEDGER_TIME_SPEED - 1)
+             will catch up by itself within {} s",
+            time_to_catch_up(Duration::from_secs(seconds)).as_secs()
         )
     };
     let message = format!("ledger time is off on {count} of the shards. On {} it is {trouble}", worst.group);
     Some(Alarm { kind: AlarmKind::LedgerTimeWrong, node: None, group: Some(worst.group), message })
+}
+
+/// The doubt counts in full, since the directory does not know when the leaders started.
+fn time_to_catch_up(gap: Duration) -> Duration {
+    doubt_after_start(gap) + gap / (LEDGER_TIME_SPEED - 1)
 }
 
 fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
@@ -132,5 +151,16 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
         alarm(AlarmKind::UnderReplicated, None, format!("has {serving} of {wanted} replicas serving"))
     } else {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_to_catch_up_includes_the_doubt_of_a_long_gap() {
+        let seconds = [540, 900, 9000].map(|gap| time_to_catch_up(Duration::from_secs(gap)).as_secs());
+        assert_eq!(seconds, [60, 90 + 100, 600 + 1000]);
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{
-    CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR, LEDGER_TIME_SPEED,
+    CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR, doubt_after_start,
 };
 use tollgate_topology::{Membership, NodeId, Now, Timestamp, WitnessId};
 
@@ -102,8 +102,7 @@ impl WallClocks {
     /// A node that has just started cannot tell an outage from clocks that jumped while it was down. It leaves time to correct them,
     /// but no more than catching up takes. A short gap is most likely a reboot, and a lead of that size would soon be over.
     fn doubts_gap(&self, now: Now, gap: Duration) -> bool {
-        let doubt_for = DOUBT_JUMP_FOR.min(gap / LEDGER_TIME_SPEED);
-        gap > DOUBT_JUMP_FOR && self.first_tick.is_some_and(|started| now < started + doubt_for)
+        self.first_tick.is_some_and(|started| now.saturating_sub(started) < doubt_after_start(gap))
     }
 
     fn reading(&self, now: Now, machine: Machine) -> Option<Timestamp> {

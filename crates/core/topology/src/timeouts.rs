@@ -115,6 +115,11 @@ pub const DETOUR_TRIAL: Duration = Duration::from_millis(500);
 /// After this much silence, new work for the shard is refused, so that it cannot crowd out other work.
 pub const DOWN_AFTER: Duration = Duration::from_secs(2);
 
+/// How long after its start a leader doubts that its shard is this far behind the clocks.
+pub fn doubt_after_start(gap: Duration) -> Duration {
+    if gap > DOUBT_JUMP_FOR { DOUBT_JUMP_FOR.min(gap / LEDGER_TIME_SPEED) } else { Duration::ZERO }
+}
+
 const _: () = {
     const fn ms(duration: Duration) -> u128 {
         duration.as_millis()

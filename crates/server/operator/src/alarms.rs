@@ -76,7 +76,8 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
         ),
         WitnessWait::Slow => "they answer, but slowly. Check their disks and links".into(),
         WitnessWait::Lacks(entry) => format!(
-            "they have marked entry {} of term {} of {}, which {me} lacks. Start its partners with their newest disks",
+            "they have marked entry {} of term {} of {}, which {me} lacks. Repair its links to its partners, or start \
+             them with their newest disks",
             entry.index,
             entry.term,
             describe(&[first])

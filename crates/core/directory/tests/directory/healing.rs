@@ -1,6 +1,6 @@
 //! Nodes that die, and nodes that only seem to.
 
-use tollgate_directory::{AlarmKind, DirectoryCommand, NodeLifecycle, NodeState};
+use tollgate_directory::{Alarm, AlarmKind, DirectoryCommand, NodeLifecycle, NodeState, RosterReport};
 use tollgate_topology::NodeId;
 
 use crate::{
@@ -284,4 +284,29 @@ fn shards_that_refuse_their_repairs_hold_up_no_other() {
     model.stop(5);
     model.run(120);
     assert!(model.groups.values().all(|it| needs_repair(it) == it.is_stuck));
+}
+
+#[test]
+fn witnesses_are_not_blamed_for_a_follower_that_is_cut_from_leaders_which_commit() {
+    let mut model = SimulatedCluster::new(3);
+    let follower = NodeId(2);
+    let [first, second] = [0, 1].map(|it| model.shards().nth(it).unwrap().route.group);
+    let set_marked = |model: &mut SimulatedCluster, group, is_marked| {
+        let roster = RosterReport { number: 0, witnesses: Default::default(), is_marked };
+        model.groups.get_mut(&group).unwrap().roster = Some(roster);
+    };
+    let groups = Vec::from_iter(model.groups.keys().copied());
+    groups.into_iter().for_each(|group| set_marked(&mut model, group, true));
+    let (kind, message) = (AlarmKind::AwaitingWitnesses, String::new());
+    model.raised.push(Alarm { kind, node: Some(follower), group: Some(first), message });
+    let is_raised = |model: &mut SimulatedCluster| {
+        model.run(2);
+        alarms(model).contains(&kind)
+    };
+    assert!(is_raised(&mut model), "a node that has a leader may still lack its witnesses");
+
+    model.cut_off.insert(follower);
+    assert!(!is_raised(&mut model));
+    set_marked(&mut model, second, false);
+    assert!(is_raised(&mut model), "the alarm names only the first group that waits");
 }

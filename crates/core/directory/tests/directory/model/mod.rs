@@ -33,6 +33,8 @@ pub struct SimulatedCluster {
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
     pub full_disks: BTreeSet<NodeId>,
+    /// What nodes raise besides.
+    pub raised: Vec<Alarm>,
     /// Nodes that never save their views.
     pub not_saving: BTreeSet<NodeId>,
     /// Nodes that leaders report as slow.
@@ -95,6 +97,7 @@ impl SimulatedCluster {
             hot_slots: BTreeMap::new(),
             memory_limits: BTreeMap::new(),
             full_disks: BTreeSet::new(),
+            raised: Vec::new(),
             not_saving: BTreeSet::new(),
             slow: BTreeSet::new(),
             rejoining: BTreeSet::new(),
@@ -312,7 +315,8 @@ impl SimulatedCluster {
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
         let full =
             Alarm { kind: AlarmKind::DiskNearlyFull, node: Some(node), group: None, message: String::new() };
-        let alarms = Vec::from_iter(self.full_disks.contains(&node).then_some(full));
+        let mut alarms = Vec::from_iter(self.full_disks.contains(&node).then_some(full));
+        alarms.extend(self.raised.iter().filter(|it| it.node == Some(node)).cloned());
         LaneReport { memory, replicas, alarms, ..LaneReport::default() }
     }
 
