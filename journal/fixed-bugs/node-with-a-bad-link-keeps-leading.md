@@ -15,7 +15,7 @@ A node's slowness counted its processor and disk, but not its network. So it nev
 
 ## The fix
 
-1. The mesh [times round trips](../../crates/server/mesh/src/round_trips.rs) to each partner, with the probes that 1.0.0 already answers. A link is bad if 3 of its last 16 echoes were 100 ms late. A node blames itself if it has had a bad link and no good one for a second, and no partner's probe complains of the same.
+1. The mesh [times round trips](../../crates/server/mesh/src/round_trips.rs) to each partner, with the probes that 1.0.0 already answers. A link is bad if 3 of its last 16 echoes were 100 ms late. A node blames itself if it has had a bad link and no good one for a second, and no partner's probe complains of the same. [Five replicas needed a wider rule](two-lossy-nodes-keep-leading.md).
 2. That [adds 100 ms](../../crates/server/node/src/bad_link.rs) to its slowness, so it hands over, and the planner, clients and senders avoid it. A narrow link looks sound once the node leads nothing, so this is remembered for 30 s, and twice as long after each relapse, up to 16 minutes.
 3. A leader that has not handed over within 1.5 s steps down, and does not stand for 3 s.
 

@@ -21,7 +21,7 @@ const HEAD_BYTES: usize = 14;
 pub enum FrameKind {
     Urgent,
     Lazy,
-    /// Asks for an echo by the same way, which is one relay or none. Any payload is a complaint that the sender has only bad links.
+    /// Asks for an echo by the same way, which is one relay or none. Any payload is a complaint that the sender has too few good links.
     Probe,
     Echo,
     /// Ends every packet, and holds the sender's condition and its reading of the common clock. Alone it is a keepalive, which tells

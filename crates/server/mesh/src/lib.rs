@@ -42,6 +42,7 @@ mod stats;
 mod timetable;
 mod waiting_room;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, pin::Pin, time::Instant, vec};
 
@@ -60,7 +61,7 @@ pub use stats::MeshStats;
 pub use timetable::{BEAT, Stop};
 use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
-use tollgate_topology::{NodeId, Slowness};
+use tollgate_topology::{Membership, NodeId, Slowness};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MeshMessage {
@@ -184,22 +185,26 @@ impl Mesh {
         is_starved
     }
 
-    /// Probes the direct links to these nodes, and returns whose fault it is if they are lossy or full. Call it a few times a second.
-    pub fn probe_links(&self, partners: impl IntoIterator<Item = NodeId>) -> LinkFault {
+    /// Probes the direct links to the other voters of the `groups` of `me`, and returns whose fault it is if they are lossy or full. Call
+    /// it a few times a second.
+    pub fn probe_links(&self, me: NodeId, groups: &[&Membership]) -> LinkFault {
         let (table, mut batch, now) = (self.hub.peer_table(), self.batch(), self.hub.now());
-        let peers = Vec::from_iter(partners.into_iter().filter_map(|node| table.peers.get(&node)));
-        let qualities = Vec::from_iter(peers.iter().map(|it| it.round_trips.lock().quality(now)));
-        let has_only_bad_links = round_trips::are_all_bad(&qualities);
+        let voters = BTreeSet::from_iter(groups.iter().flat_map(|it| it.voters()).map(|it| it.node));
+        let peers =
+            Vec::from_iter(voters.iter().filter(|&&it| it != me).filter_map(|it| table.peers.get(it)));
+        let links = peers.iter().map(|it| (it.node, it.round_trips.lock().quality(now))).collect();
+        let complains = round_trips::must_complain(me, groups, &links);
         for peer in &peers {
             if peer.round_trips.lock().begin_probe(now, peer.last_heard().1) {
-                batch.probe_directly(peer.node, has_only_bad_links);
+                batch.probe_directly(peer.node, complains);
             }
         }
-        match peers.iter().any(|it| it.round_trips.lock().has_peer_complained(now)) {
-            true => LinkFault::Shared,
-            false if has_only_bad_links => LinkFault::Own,
-            false => LinkFault::None,
-        }
+        let others = peers.iter().filter(|it| it.round_trips.lock().has_peer_complained(now));
+        round_trips::whose_fault(
+            me,
+            groups,
+            &others.map(|it| it.node).chain(complains.then_some(me)).collect(),
+        )
     }
 
     /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.

@@ -1,13 +1,14 @@
 //! Times round trips to a node's partners, and tells whether its own link to the network is bad.
 //!
 //! Loss and a lack of bandwidth both show as late echoes. One slow link could be the fault of either end, so a node blames itself
-//! only if it has no good one, and no partner complains of the same. Where all links are full, moving leaders only adds to the load.
+//! only if its good ones give it a majority in none of its groups, and each of those has a majority that does not complain of the same.
+//! Where all links are full, moving leaders only adds to the load.
 //! An outage makes one echo late, however long it lasts, and so does not count.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tollgate_topology::Now;
+use tollgate_topology::{Membership, NodeId, Now};
 
 /// An echo is late if it takes this much longer than the link's quickest. TCP needs twice that to resend a lone packet.
 const LATE_AFTER: Duration = Duration::from_millis(100);
@@ -26,7 +27,7 @@ const COMPLAINT_LASTS: Duration = Duration::from_secs(5);
 pub enum LinkFault {
     None,
     Own,
-    /// A partner has only bad links, so this node is no worse off than that one.
+    /// So many partners complain that some group has no sound majority without this node.
     Shared,
 }
 
@@ -46,7 +47,7 @@ pub struct RoundTrips {
     quickest: Option<Duration>,
     /// Whether each of the last echoes was late, newest first.
     were_late: VecDeque<bool>,
-    /// When the peer last said that it has only bad links.
+    /// When the peer last said that it has too few good links.
     complained_at: Option<Now>,
 }
 
@@ -96,8 +97,23 @@ impl RoundTrips {
     }
 }
 
-pub fn are_all_bad(to_partners: &[LinkQuality]) -> bool {
-    to_partners.contains(&LinkQuality::Bad) && !to_partners.contains(&LinkQuality::Good)
+/// Whether `me` has a bad link, and too few good ones for a majority in any of its `groups`.
+pub fn must_complain(me: NodeId, groups: &[&Membership], links: &BTreeMap<NodeId, LinkQuality>) -> bool {
+    let is_reached = |node| node == me || links.get(&node) == Some(&LinkQuality::Good);
+    links.values().any(|&it| it == LinkQuality::Bad) && !groups.iter().any(|it| it.has_quorum(is_reached))
+}
+
+/// `complainers` are the nodes that must complain, which may include `me`.
+pub fn whose_fault(me: NodeId, groups: &[&Membership], complainers: &BTreeSet<NodeId>) -> LinkFault {
+    let is_shared = |group: &&Membership| {
+        group.voters().any(|it| it.node != me && complainers.contains(&it.node))
+            && !group.has_quorum(|node| node != me && !complainers.contains(&node))
+    };
+    match groups.iter().any(is_shared) {
+        true => LinkFault::Shared,
+        false if complainers.contains(&me) => LinkFault::Own,
+        false => LinkFault::None,
+    }
 }
 
 #[cfg(test)]
@@ -151,6 +167,27 @@ mod tests {
     #[test]
     fn a_node_blames_itself_only_if_it_has_no_good_link() {
         let cases = [[Bad, Bad], [Bad, Silent], [Bad, Good], [Silent, Silent]];
-        assert_eq!(cases.map(|it| are_all_bad(&it)), [true, true, false, false]);
+        assert_eq!(cases.map(|it| complains(&it)), [true, true, false, false]);
+    }
+
+    /// Node 0 has these links to the other voters of its one group.
+    fn complains(links: &[LinkQuality]) -> bool {
+        let group = Membership::founding((0..=links.len() as u32).map(NodeId));
+        must_complain(NodeId(0), &[&group], &(1..).map(NodeId).zip(links.iter().copied()).collect())
+    }
+
+    #[test]
+    fn among_five_voters_one_good_link_is_too_few() {
+        assert!(complains(&[Good, Bad, Bad, Bad]));
+        assert!(!complains(&[Good, Good, Bad, Bad]));
+    }
+
+    #[test]
+    fn a_fault_is_shared_only_if_no_sound_majority_is_left() {
+        let faults = [(3, 1), (3, 2), (5, 2), (5, 3)].map(|(voters, complainers)| {
+            let group = Membership::founding((0..voters).map(NodeId));
+            whose_fault(NodeId(0), &[&group], &(0..complainers).map(NodeId).collect())
+        });
+        assert_eq!(faults, [LinkFault::Own, LinkFault::Shared, LinkFault::Own, LinkFault::Shared]);
     }
 }

@@ -33,7 +33,7 @@ impl BadLinkMemory {
                 let memory = self.next_memory(now);
                 tracing::warn!(
                     at_least_s = memory.as_secs(),
-                    "the links to all partners are lossy or full, so this node counts as slow"
+                    "the links to most partners are lossy or full, so this node counts as slow"
                 );
                 memory
             });

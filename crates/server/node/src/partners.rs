@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_directory::{Alarm, AlarmKind, NodeRecord, View};
 use tollgate_pki::Identity;
-use tollgate_topology::NodeId;
+use tollgate_topology::{Membership, NodeId};
 
 use crate::peer_call::PeerCall;
 
@@ -78,9 +78,13 @@ impl PartnerCheck {
     }
 }
 
-pub fn partners(view: &View, me: NodeId) -> Vec<&NodeRecord> {
-    let own = view.routes().filter(|route| route.membership.voters().any(|voter| voter.node == me));
-    let ids = BTreeSet::from_iter(own.flat_map(|route| route.membership.voters()).map(|voter| voter.node));
+/// The groups in which `me` votes.
+pub fn own_groups(view: &View, me: NodeId) -> impl Iterator<Item = &Membership> {
+    view.routes().map(|route| &route.membership).filter(move |it| it.voters().any(|voter| voter.node == me))
+}
+
+fn partners(view: &View, me: NodeId) -> Vec<&NodeRecord> {
+    let ids = BTreeSet::from_iter(own_groups(view, me).flat_map(Membership::voters).map(|voter| voter.node));
     ids.into_iter()
         .filter_map(|id| view.node(id))
         .filter(|it| it.id != me && !it.lifecycle.is_retired())

@@ -23,7 +23,7 @@ use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
 use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::Lanes};
-use crate::{partners::partners, view::SharedView};
+use crate::{partners::own_groups, view::SharedView};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -84,7 +84,7 @@ pub fn measure(
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
-        let fault = mesh.probe_links(partners(&view.current(), id).iter().map(|it| it.id));
+        let fault = mesh.probe_links(id, &Vec::from_iter(own_groups(&view.current(), id)));
         let of_link = bad_link.added_slowness(started.elapsed(), fault);
         let has_bad_link = fault == LinkFault::Own && !of_link.is_zero();
         let slowness = Slowness::from(stated + of_link);

@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use tollgate_mesh::{LinkFault, MAX_MESSAGE_BYTES, MeshMessage, MeshRouting, call};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
-use tollgate_topology::NodeId;
+use tollgate_topology::{Membership, NodeId};
 
 use crate::cluster::{LAZY, LEDGER, MeshTestNode, REPLICATION, REQUEST, cluster, credentials, until};
 
@@ -151,30 +151,30 @@ async fn on_a_narrow_link_a_small_message_overtakes_other_traffic() {
     assert!(ahead < PIECES / 4, "{ahead} pieces came first");
 }
 
+fn probe(node: &MeshTestNode, partners: &[NodeId]) -> LinkFault {
+    node.mesh.probe_links(node.id, &[&Membership::founding(partners.iter().copied().chain([node.id]))])
+}
+
 #[tokio::test]
 async fn a_node_finds_its_link_bad_while_that_is_full() {
     let (_, [a, b, c]) = cluster(MeshRouting::Direct).await;
     b.proxy.narrow();
     a.reach(&b, REPLICATION).await;
-    assert_eq!(a.mesh.probe_links([b.id]), LinkFault::None);
+    assert_eq!(probe(&a, &[b.id]), LinkFault::None);
     until("the link counts as bad", || {
-        let is_bad = a.mesh.probe_links([b.id]) == LinkFault::Own;
+        let is_bad = probe(&a, &[b.id]) == LinkFault::Own;
         a.send(&b, REPLICATION, &vec![0; 1 << 20]);
         b.take_messages();
         is_bad
     })
     .await;
-    assert_eq!(
-        a.mesh.probe_links([b.id, c.id]),
-        LinkFault::None,
-        "one bad link may be the fault of its other end"
-    );
+    assert_eq!(probe(&a, &[b.id, c.id]), LinkFault::None, "one bad link may be the fault of its other end");
     until("the partner hears of it", || {
-        a.mesh.probe_links([b.id]);
-        b.mesh.probe_links([a.id]) == LinkFault::Shared
+        probe(&a, &[b.id]);
+        probe(&b, &[a.id]) == LinkFault::Shared
     })
     .await;
-    until("the link counts as good", || a.mesh.probe_links([b.id]) == LinkFault::None).await;
+    until("the link counts as good", || probe(&a, &[b.id]) == LinkFault::None).await;
 }
 
 #[tokio::test]
