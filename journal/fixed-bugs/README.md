@@ -390,6 +390,7 @@
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
 - [A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream](spent-for-another-shard.md)
 - [A bit that flipped in a leader's spool was archived, and every sound copy was dropped](spool-changes-in-memory.md)
+- [While a store was down, spools filled a small node's memory](spools-fill-memory.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
@@ -431,6 +432,7 @@
 - [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
 - [Two equal payments had one ID, and the payee was paid once](two-equal-payments-had-one-id.md)
+- [With five replicas, two nodes with lossy links kept leading](two-lossy-nodes-keep-leading.md)
 - [In a group of four, one old disk could give a term two leaders](two-of-four.md)
 - [Two refunds at once exceeded their payment](two-refunds-at-once.md)
 - [Two slow clocks of six got every payment refused](two-slow-clocks-refuse.md)

@@ -18,7 +18,7 @@ use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     CoinQuota, Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardRequest, ShardState,
-    ShardStats, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
+    ShardStats, SpoolLimits, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -254,6 +254,12 @@ impl<H: History> Shard<H> {
             UploadStep::LogCut(cut) => proposer.write(now, &self.state, Write::CutSpool(cut)),
         }
         None
+    }
+
+    /// Keeps the spool's full pages in memory below this too, until the next call.
+    pub fn set_spool_room(&mut self, bytes: u64) {
+        let limits = self.tuning.spool;
+        self.state.spool.set_limits(SpoolLimits { memory_bytes: limits.memory_bytes.min(bytes), ..limits });
     }
 
     pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {

@@ -70,6 +70,11 @@ pub fn parking_room(at_most: usize, memory: MemoryLimit) -> usize {
     share.max(LEAST_PARKING_BYTES).min(at_most)
 }
 
+/// The memory for the spools of one of the node's `lanes`, if the node knows how much it has.
+pub fn spool_room(memory: MemoryLimit, lanes: usize) -> Option<u64> {
+    Some(memory.bytes()).filter(|&bytes| bytes > 0).map(|bytes| bytes / 16 / lanes as u64)
+}
+
 /// Gives the public port's present limits, from the number of its connections.
 pub fn of_clients(config: &NodeConfig) -> impl Fn(usize) -> Limits + use<> {
     let (memory, is_secure) = (MemoryLimit::of(config), config.secure);
@@ -115,6 +120,13 @@ mod tests {
             config.lane_tuning(&config.threads(4)).ledger.max_parked_bytes
         });
         assert_eq!(rooms, [2 << 20, 2 << 20, 4 << 20]);
+    }
+
+    #[test]
+    fn all_spools_together_get_a_sixteenth_of_the_memory() {
+        let config = NodeConfig { memory_limit: Some(ByteSize::mib(512)), ..NodeConfig::default() };
+        let threads = Threads { lanes: 4, ..config.threads(16) };
+        assert_eq!(config.lane_tuning(&threads).spools_bytes, Some(8 << 20));
     }
 
     #[test]
