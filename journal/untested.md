@@ -31,9 +31,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | test | what would restore it |
 | --- | --- |
-| The scene of the narrow link is played once, and that of the follower's read-back is now a unit test. | Play both four times. |
-| The index's tests of backups delete lockers only at starts. | Also delete them before rows are put back. |
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
-| `a_hook_that_is_put_back_after_a_restore_…` no longer empties `queues`. | Try both. |
 | The search of witnesses has a spare only in the third one's zone. | Choose its zone by the seed. |
+| The scene of the follower's read-back is now a unit test. | Play it four times. |

@@ -64,6 +64,7 @@
 - [A directory that had fallen behind never answered a command again](directory-serves-abandoned-commands.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
+- [One store that was down held webhooks back](down-store-stalls-webhooks.md)
 - [`node drain` gave up when one endpoint died, and could watch another node](drain-watch.md)
 - [Drained nodes that were switched off kept a restarted cluster from accepting payments](drained-nodes-on-the-panel.md)
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
@@ -154,6 +155,7 @@
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [Damage to `archive-checked` went unnoticed if it left the file well formed](known-stores-without-a-checksum.md)
+- [With many webhooks, a lost database got none back](large-locker-is-never-listed.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
 - [The last working admin's token could be revoked](last-admin.md)
 - [Nothing notices if every store loses the last second's marks](last-marks-lost-everywhere.md)
@@ -170,6 +172,7 @@
 - [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
+- [A dump that was loaded after the index's start revived a removed webhook](loaded-dump-revives-a-webhook.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)

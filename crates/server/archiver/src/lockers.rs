@@ -8,11 +8,18 @@ use tollgate_archive::Answers;
 use crate::archiver::Archiver;
 
 impl Archiver {
-    pub async fn locker_keys(&self, locker: u128) -> Option<Answers<Vec<(u128, SystemTime)>>> {
+    pub async fn locker_keys(
+        &self,
+        locker: u128,
+        from: u128,
+        most: usize,
+    ) -> Option<Answers<Vec<(u128, SystemTime)>>> {
         let archive = self.archive.clone();
-        self.spawn(async move { archive.stores.on_working(|it| it.locker(locker).keys()).await })
-            .await
-            .ok()?
+        self.spawn(
+            async move { archive.stores.list_on_working(|it| it.locker(locker).keys(from, most)).await },
+        )
+        .await
+        .ok()?
     }
 
     pub async fn read_locker(&self, locker: u128, key: u128) -> Option<Answers<Option<Bytes>>> {

@@ -10,7 +10,8 @@ use tollgate_api::{LockerCall, LockerReply};
 use tollgate_archive::Answers;
 use tollgate_archiver::Archiver;
 
-const KEYS_AT_ONCE: usize = 100_000;
+/// One request to S3 gives so many, so a page takes no longer in a large locker.
+const KEYS_AT_ONCE: usize = 1_000;
 /// So lockers take little of the stores' time from the ledger.
 static TURNS: Semaphore = Semaphore::const_new(8);
 
@@ -19,13 +20,13 @@ pub async fn answer(archiver: &Archiver, token: Option<&str>, call: LockerCall) 
     let (locker, _turn) = (u128::from_be_bytes(*hash.first_chunk()?), TURNS.acquire().await.ok()?);
     Some(match call {
         LockerCall::List { from } => {
-            let Answers { each, is_partial } = archiver.locker_keys(locker).await?;
+            let Answers { each, is_partial } = archiver.locker_keys(locker, from, KEYS_AT_ONCE).await?;
             let mut stamps = BTreeMap::new();
             for (key, written) in each.iter().flatten() {
                 let stamp = stamps.entry(*key).or_insert(each.len() as u128);
                 *stamp += written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
             }
-            let page = stamps.range(from..).take(KEYS_AT_ONCE);
+            let page = stamps.iter().take(KEYS_AT_ONCE);
             let items = page.map(|(key, stamp)| [key.to_be_bytes(), stamp.to_be_bytes()].concat().into());
             LockerReply { items: items.collect(), is_partial }
         }

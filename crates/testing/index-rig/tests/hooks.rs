@@ -57,11 +57,12 @@ async fn a_confirmed_webhook_outlasts_a_kill_of_a_server_that_commits_lazily() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hook_that_is_put_back_after_a_restore_is_told_of_it() {
-    for is_postgres in [false, true] {
+    for (is_postgres, keeps_queue) in [(false, false), (false, true), (true, false), (true, true)] {
         let disk = Disk::empty(is_postgres).await.unwrap();
         let (database, _) = with_a_hook(&disk.location()).await;
         let (_, rows) = disk.dump_hooks().unwrap();
-        disk.run("DELETE FROM hooks").unwrap();
+        disk.run(if keeps_queue { "DELETE FROM hooks" } else { "DELETE FROM hooks; DELETE FROM queues" })
+            .unwrap();
         database.rewind(Rewind::Epoch { epoch: 1, cut_us: 7 }).await.unwrap();
         disk.run(&rows.repeat(2)).unwrap();
         database.check_hooks(None, u64::MAX).await.unwrap();
@@ -172,5 +173,28 @@ async fn a_copy_that_was_only_taken_from_an_old_database_does_not_undo_a_dump() 
             copy = database.merge_hooks(owner, &copy).await.unwrap();
             assert!(hooks().await == [live.clone()]);
         }
+    }
+}
+
+/// The copies under a new token are all taken from the database.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_was_copied_under_a_new_token_yields_only_to_a_dump_from_after_it() {
+    for (is_postgres, is_set_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (lost, empty) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
+        let ((database, owner), (next, _)) =
+            (with_a_hook(&lost.location()).await, with_a_hook(&empty.location()).await);
+        if is_set_again {
+            lost.run(&format!("UPDATE hooks SET since = {}", i64::MAX)).unwrap();
+        }
+        let (id, (_, rows)) = (database.hooks(owner).await.unwrap().1[0].0.id, lost.dump_hooks().unwrap());
+        assert!(database.remove_hook(owner, id, None).await.unwrap());
+        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
+
+        empty.run("DELETE FROM changes; DELETE FROM hooks").unwrap();
+        next.merge_hooks(owner, &copy).await.unwrap();
+        let under_a_third_token = next.merge_hooks(owner, &Default::default()).await.unwrap();
+        empty.run(&rows).unwrap();
+        next.merge_hooks(owner, &under_a_third_token).await.unwrap();
+        assert_eq!(next.hooks(owner).await.unwrap().1.len(), usize::from(is_set_again));
     }
 }

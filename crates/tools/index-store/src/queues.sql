@@ -19,7 +19,8 @@ CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT 
 
 -- When each hook was last set or removed, by the index's clock. It orders this database's version and the archive's.
 -- `hook` is null for a removal. A row of `hooks` that differs from it has been edited since: see versions.rs.
-CREATE TABLE changes (id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, time bigint NOT NULL, hook {bytes});
+-- `requested` is 1 if a request is known to have made the change.
+CREATE TABLE changes (id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, time bigint NOT NULL, hook {bytes}, requested bigint NOT NULL);
 CREATE INDEX changes_by_owner ON changes (owner);
 
 -- A backup may have a hook that is here already, and a duplicate key would make PostgreSQL drop all its other rows. So the

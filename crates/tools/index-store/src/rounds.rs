@@ -22,6 +22,8 @@ pub struct Round {
     pub hook: Hook,
     /// Its owner may hold one of these in place of the hook's own.
     pub rival_secrets: Vec<Vec<u8>>,
+    /// The row is not the one that was last recorded, as after a dump is loaded. Only a merge can say whether it stands.
+    pub is_edited: bool,
     pub deliveries: Vec<Delivery>,
     /// The database's. A later restore may have undone the payments.
     pub epoch: u32,
@@ -80,7 +82,8 @@ impl Database {
         let sql = "UPDATE hooks SET due = c2, free = c2 FROM {given} WHERE id = c1 RETURNING hook, trouble,
             (SELECT first_failure FROM queues WHERE queues.id = hooks.id),
             (SELECT last_failure FROM queues WHERE queues.id = hooks.id),
-            (SELECT rival_secrets FROM queues WHERE queues.id = hooks.id)";
+            (SELECT rival_secrets FROM queues WHERE queues.id = hooks.id),
+            (SELECT count(*) FROM changes WHERE changes.id = hooks.id AND changes.hook = hooks.hook)";
         let hooks = transaction.run_on(sql, &leases).await?;
         let queues = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), now_us, each]));
         let sql = "SELECT hook, key, event, attempts FROM deliveries WHERE hook = $1 AND due <= $2 ORDER BY due LIMIT $3";
@@ -99,6 +102,7 @@ impl Database {
             Ok(Round {
                 hook,
                 rival_secrets: secrets_in(&row[4])?,
+                is_edited: row[5].number() == 0,
                 deliveries,
                 epoch: state.epoch,
                 health,

@@ -5,6 +5,7 @@
 //!
 //! An operator who loads a dump, or a process of 1.0.0, *edits* the table without recording a time. An edit counts as the
 //! next change after the recorded one. But a dump may be of any age, so an edit yields to a first-hand copy of that change.
+//! A row says when its hook was set. So an old dump can be told from a new one after a removal, whoever has copied that.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -27,7 +28,8 @@ pub type HookVersions = BTreeMap<HookId, HookVersion>;
 pub struct HookVersion {
     /// Just above zero for a hook of version 1.0.0, or from a backup.
     changed_us: u64,
-    /// The request that made the change has copied it too. Otherwise it was found in a database, which may have been old.
+    /// The request that made the change has copied it too, or it is a removal that a request made. Otherwise it was found in a
+    /// database, which may have been old.
     pub is_first_hand: bool,
     /// With the time after which it is sent payments. `None` if it was removed.
     hook: Option<(Hook, u64)>,
@@ -41,7 +43,10 @@ struct OwnVersion {
 
 impl OwnVersion {
     fn yields_to(&self, copy: &HookVersion) -> bool {
-        (copy.changed_us, copy.is_first_hand && self.is_edited) > (self.version.changed_us, false)
+        let was_set_again =
+            copy.hook.is_none() && self.version.hook.as_ref().is_some_and(|it| it.1 > copy.changed_us);
+        (copy.changed_us, copy.is_first_hand && self.is_edited && !was_set_again)
+            > (self.version.changed_us, false)
     }
 }
 
@@ -77,7 +82,7 @@ impl Database {
             }
             for (id, own) in versions(&mut transaction, owner).await? {
                 if own.is_edited {
-                    record(&mut transaction, owner, id, own.version.changed_us + 1).await?;
+                    record(&mut transaction, owner, id, own.version.changed_us + 1, false).await?;
                 }
             }
             own = versions(&mut transaction, owner).await?;
@@ -99,32 +104,40 @@ pub(crate) async fn note_change(
     let sql = "SELECT max(time) FROM changes WHERE owner = $1";
     let last_us = transaction.run(sql, row![&owner.0[..]]).await?[0][0].number();
     let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    record(transaction, owner, id, now_us.max(last_us + 1)).await?;
+    record(transaction, owner, id, now_us.max(last_us + 1), true).await?;
     let sql = "DELETE FROM changes WHERE owner = $1 AND hook IS NULL
         AND id NOT IN (SELECT id FROM changes WHERE owner = $1 ORDER BY time DESC LIMIT $2)";
     transaction.run(sql, row![&owner.0[..], KEPT_CHANGES]).await.map(drop)
 }
 
 /// Gives this time to the hook as it is now, or to its absence.
-async fn record(transaction: &mut Transaction<'_>, owner: PublicKey, id: HookId, time_us: u64) -> Result<()> {
-    let sql = "INSERT INTO changes VALUES ($1, $2, $3, (SELECT hook FROM hooks WHERE id = $1))
-        ON CONFLICT (id) DO UPDATE SET time = excluded.time, hook = excluded.hook";
-    transaction.run(sql, row![&id[..], &owner.0[..], time_us]).await.map(drop)
+async fn record(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+    id: HookId,
+    time_us: u64,
+    is_requested: bool,
+) -> Result<()> {
+    let sql = "INSERT INTO changes VALUES ($1, $2, $3, (SELECT hook FROM hooks WHERE id = $1), $4)
+        ON CONFLICT (id) DO UPDATE SET time = excluded.time, hook = excluded.hook, requested = excluded.requested";
+    transaction.run(sql, row![&id[..], &owner.0[..], time_us, u32::from(is_requested)]).await.map(drop)
 }
 
 async fn versions(
     transaction: &mut Transaction<'_>,
     owner: PublicKey,
 ) -> Result<BTreeMap<HookId, OwnVersion>> {
-    let sql = "SELECT hooks.id, time, hooks.hook, since, changes.hook FROM hooks LEFT JOIN changes ON changes.id = hooks.id
-        WHERE hooks.owner = $1
-        UNION ALL SELECT id, time, NULL, 0, hook FROM changes
+    let sql = "SELECT hooks.id, time, hooks.hook, since, changes.hook, requested
+        FROM hooks LEFT JOIN changes ON changes.id = hooks.id WHERE hooks.owner = $1
+        UNION ALL SELECT id, time, NULL, 0, hook, requested FROM changes
         WHERE owner = $1 AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = changes.id)";
     let mut versions = BTreeMap::new();
     for row in transaction.run(sql, row![&owner.0[..]]).await? {
         let hook = if row[2] == Value::Null { None } else { Some((row[2].decode()?, row[3].number())) };
-        let version = HookVersion { changed_us: row[1].number(), is_first_hand: false, hook };
-        versions.insert(row[0].decode()?, OwnVersion { version, is_edited: row[2] != row[4] });
+        let is_edited = row[2] != row[4];
+        let is_first_hand = hook.is_none() && !is_edited && row[5].number() == 1;
+        let version = HookVersion { changed_us: row[1].number(), is_first_hand, hook };
+        versions.insert(row[0].decode()?, OwnVersion { version, is_edited });
     }
     Ok(versions)
 }
@@ -154,5 +167,5 @@ async fn adopt(
     } else {
         hooks::remove(transaction, owner, id).await?;
     }
-    record(transaction, owner, id, version.changed_us).await
+    record(transaction, owner, id, version.changed_us, version.is_first_hand).await
 }

@@ -11,6 +11,7 @@ mod settings;
 mod times;
 mod webhooks;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -21,6 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tollgate_client::feed::FeedCursor;
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_index_store::{Database, Layout};
 use tollgate_payment::LedgerId;
@@ -46,6 +48,8 @@ struct Index {
     /// For each database, whether it had its tables when this process first reached it.
     first_looks: Vec<OnceCell<bool>>,
     readers: u32,
+    /// The last that this process saw in each database, for each reader.
+    stored_cursors: parking_lot::Mutex<HashMap<(usize, u32), FeedCursor>>,
     endpoints: Vec<Endpoint>,
     client: Client,
     clock: Clock,
@@ -76,6 +80,7 @@ pub async fn run(
         databases,
         first_looks: vec![OnceCell::new(); locations.len()],
         readers,
+        stored_cursors: parking_lot::Mutex::default(),
         copies: Copies::new(client.clone(), endpoints[0].token(), locations.len()),
         endpoints,
         clock: Clock::new(client.clone()),

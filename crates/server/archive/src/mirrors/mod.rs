@@ -60,6 +60,8 @@ pub struct Mirror {
     archive: OnceLock<Archive>,
     confirmed: Mutex<Option<Arc<LeftProbe>>>,
     doubted: Notify,
+    late_calls: working::Lateness,
+    late_listings: working::Lateness,
 }
 
 /// A probe that this node has left in a store.

@@ -1,16 +1,21 @@
 //! Calls that one store can serve while others are down. The ledger's own files never go this way.
 
-use std::future::ready;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::sleep;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Mirror, Mirrors};
 use crate::{Archive, Result};
 
 /// Once a store has answered, the others get this much longer.
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
+/// The same for a listing, which an emptied store ends far sooner than a full one. A client's try lasts 4 s.
+const SLOW_LISTINGS_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Answers<T> {
     /// One for each store that has answered.
@@ -25,14 +30,93 @@ impl Mirrors {
     where
         F: Future<Output = Result<T>>,
     {
+        self.on_working_within(STRAGGLERS_WITHIN, |store| &store.late_calls, call).await
+    }
+
+    /// Like [`Self::on_working`], for one page of a listing.
+    pub async fn list_on_working<'a, T, F>(&'a self, list: impl Fn(&'a Archive) -> F) -> Option<Answers<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.on_working_within(SLOW_LISTINGS_WITHIN, |store| &store.late_listings, list).await
+    }
+
+    async fn on_working_within<'a, T, F>(
+        &'a self,
+        within: Duration,
+        lateness: fn(&Mirror) -> &Lateness,
+        call: impl Fn(&'a Archive) -> F,
+    ) -> Option<Answers<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let call = &call;
         let ask = |store: &'a Mirror| async move {
             store.check_unchanged().await.ok().filter(|()| store.is_confirmed())?;
             store.call(call).await.ok()
         };
-        let mut answers = FuturesUnordered::from_iter(self.stores.iter().map(ask)).filter_map(ready);
-        let mut each = vec![answers.next().await?];
-        each.extend(answers.take_until(sleep(STRAGGLERS_WITHIN)).collect::<Vec<_>>().await);
-        Some(Answers { is_partial: each.len() < self.stores.len(), each })
+        gather(self.stores.iter().map(|store| (lateness(store), ask(store))).collect(), within).await
+    }
+}
+
+/// Only one call at a time waits for a store that was late. So one that hangs holds up few, and is heard as soon as it is back.
+#[derive(Default)]
+pub(super) struct Lateness {
+    was_late: AtomicBool,
+    turn: Mutex<()>,
+}
+
+async fn gather<T>(
+    calls: Vec<(&Lateness, impl Future<Output = Option<T>>)>,
+    within: Duration,
+) -> Option<Answers<T>> {
+    let (stores, mut each) = (calls.len(), Vec::new());
+    let mut awaited = BTreeMap::from_iter(calls.iter().map(|it| it.0).enumerate());
+    let numbered = calls.into_iter().enumerate().map(|(number, (lateness, call))| {
+        call.map(move |answer| {
+            lateness.was_late.store(false, Relaxed);
+            (number, answer)
+        })
+    });
+    let mut ends = FuturesUnordered::from_iter(numbered);
+    while each.is_empty() {
+        let (number, answer) = ends.next().await?;
+        awaited.remove(&number);
+        each.extend(answer);
+    }
+    let (deadline, mut turns) = (Instant::now() + within, Vec::new());
+    awaited.retain(|_, it| !it.was_late.load(Relaxed) || it.turn.try_lock().map(|it| turns.push(it)).is_ok());
+    while !awaited.is_empty()
+        && let Ok(Some((number, answer))) = timeout_at(deadline, ends.next()).await
+    {
+        awaited.remove(&number);
+        each.extend(answer);
+    }
+    awaited.values().for_each(|it| it.was_late.store(true, Relaxed));
+    Some(Answers { is_partial: each.len() < stores, each })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_hangs_holds_up_one_call_at_a_time_and_is_heard_once_it_is_back() {
+        let stores = [Lateness::default(), Lateness::default()];
+        let call = async |second_ms: u64| {
+            let answers = [1, second_ms].map(|ms| sleep(Duration::from_millis(ms)).map(Some));
+            let began = Instant::now();
+            let answers = gather(stores.iter().zip(answers).collect(), STRAGGLERS_WITHIN).await.unwrap();
+            (began.elapsed() >= STRAGGLERS_WITHIN, answers.is_partial)
+        };
+        assert_eq!(call(60_000).await, (true, true));
+        let mut outcomes = join_all([60_000; 3].map(call)).await;
+        outcomes.sort();
+        assert_eq!(outcomes, [(false, true), (false, true), (true, true)]);
+        assert_eq!(call(500).await, (false, false));
+        assert_eq!(join_all([500; 3].map(call)).await, [(false, false); 3]);
     }
 }

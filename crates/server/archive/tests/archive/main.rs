@@ -6,6 +6,7 @@ mod faults;
 mod follow;
 mod ids;
 mod listings;
+mod lockers;
 mod mirrors;
 mod programs;
 mod recent;

@@ -24,9 +24,12 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let settings = vec![("archive_interval_s".into(), "0.5".into())];
     let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
     let (receiver, alice) = (Receiver::start(Behaviour::Accept).await.unwrap(), cluster.alice.public());
+    // The archive's copies would hide a fault of the backup.
+    let lose_copies = || {
+        cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store.join("lockers")))
+    };
     let start = |disk: &Disk, flags: &[&str]| {
-        // The archive's copies would hide a fault of the backup.
-        cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store.join("lockers")));
+        lose_copies();
         index_on(&cluster, 0, &[disk.location()], &[&LOOPBACK, flags].concat())
     };
     let disk = Disk::empty(is_postgres).await.unwrap();
@@ -47,6 +50,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     disk.run("DELETE FROM hooks").unwrap();
     let paid = pay().await;
     assert_eq!(balance(&index, alice).await, 100);
+    lose_copies();
     disk.run(&rows).unwrap();
     all_come("webhooks of rows that were away", paid).await;
     drop(index);
@@ -61,6 +65,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     assert_eq!(balance(&index, alice).await, 150);
     // The shop is quicker than the operator.
     index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    lose_copies();
     disk.run(&rows).unwrap();
     all_come("webhooks from before the export", paid).await;
     assert_eq!(balance(&index, alice).await, 150);

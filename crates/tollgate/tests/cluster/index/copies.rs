@@ -1,7 +1,7 @@
 //! Webhooks' copies in the archive, while stores are down.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tollgate_index_rig::{Behaviour, Disk, Receiver};
 use tollgate_proto::v1::{LockerRequest, locker_request::Action};
@@ -19,6 +19,16 @@ fn take_away(store: &Path) {
 
 fn put_back(store: &Path) {
     fs::rename(store.with_extension("away"), store).unwrap();
+}
+
+/// A file in each folder's place makes the copies unreadable, and leaves the feed alone.
+fn block_lockers(cluster: &TestCluster) -> Vec<PathBuf> {
+    let lockers = Vec::from_iter(cluster.local.archive_dirs().iter().map(|store| store.join("lockers")));
+    for folder in &lockers {
+        take_away(folder);
+        fs::write(folder, "").unwrap();
+    }
+    lockers
 }
 
 /// Moves the owner's only webhook to another receiver.
@@ -39,12 +49,7 @@ async fn an_old_database_sends_nothing_until_it_has_read_the_copy() {
     replace_webhook(&start(&cluster, &lost), shop.public(), &added).await;
 
     let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
-    // A file in the folder's place makes the copies unreadable, and leaves the feed alone.
-    let lockers = Vec::from_iter(cluster.local.archive_dirs().iter().map(|store| store.join("lockers")));
-    for folder in &lockers {
-        take_away(folder);
-        fs::write(folder, "").unwrap();
-    }
+    let lockers = block_lockers(&cluster);
     let _index = start(&cluster, &old);
     let has_tried = "CREATE TEMP TABLE tried (hooks CHECK (hooks > 0));
         INSERT INTO tried SELECT count(*) FROM hooks WHERE failing = 1";
@@ -119,4 +124,44 @@ async fn a_locker_keeps_a_value_that_its_writer_has_not_seen() {
     eventually("both stores", async || (!call(Action::Put, "first").await.is_partial).then_some(())).await;
     assert!(call(Action::Put, "second").await.items.is_empty());
     assert_eq!(call(Action::Get, "").await.items[0], "first");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_that_is_loaded_after_the_start_revives_no_removed_webhook() {
+    for is_postgres in [false, true] {
+        let cluster = TestCluster::start_as(Spec::new(1)).await;
+        let (removed, added) =
+            tokio::try_join!(Receiver::start(Behaviour::Accept), Receiver::start(Behaviour::Accept)).unwrap();
+        let (disk, shop) = (Disk::empty(is_postgres).await.unwrap(), new_key());
+        let index = start(&cluster, &disk);
+        index.api.set_webhook(shop.public(), &removed.url, Receiver::SECRET).await.unwrap();
+        let (_, rows) = disk.dump_hooks().unwrap();
+        replace_webhook(&index, shop.public(), &added).await;
+        let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+        eventually("the delivery", async || told(&added).take(&paid)).await;
+
+        disk.run(&rows).unwrap();
+        let has_gone = "CREATE TEMP TABLE kept (hooks bigint CHECK (hooks = 1));
+            INSERT INTO kept SELECT count(*) FROM hooks";
+        let is_decided = async || (disk.run(has_gone).is_ok() || !told(&removed).is_empty()).then_some(());
+        eventually("the row's fate", is_decided).await;
+        assert!(told(&removed).is_empty());
+    }
+}
+
+/// They end each other's sessions all the time, which says nothing against the database.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_processes_with_one_reader_go_on_sending_while_no_copy_can_be_read() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (receiver, shop) = (Receiver::start(Behaviour::Accept).await.unwrap(), new_key());
+    let disk = Disk::empty(true).await.unwrap();
+    let both = [0, 1].map(|number| index_on(&cluster, number, &[disk.location()], &LOOPBACK));
+    for index in &both {
+        index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+    }
+    block_lockers(&cluster);
+    for _ in 0..10 {
+        let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+        eventually("the delivery", async || told(&receiver).take(&paid)).await;
+    }
 }

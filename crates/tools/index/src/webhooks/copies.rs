@@ -1,9 +1,10 @@
 //! Keeping the databases' hooks and their [copies](super::locker) alike, since the feed cannot bring a hook back.
 //!
 //! An owner's are merged before each of its requests, and before anything is sent to it from a database that may have gone
-//! back. A change is confirmed only once a store has it. A [patrol](super::patrol) looks after the other owners.
+//! back, or from a row that was edited. A change is confirmed only once a store has it. A [patrol](super::patrol) looks after the other owners.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use tokio::sync::{Mutex, Notify, Semaphore};
@@ -27,6 +28,8 @@ pub(crate) struct Copies {
     /// By a key's first byte. Two merges for one owner could replace each other's copies.
     turns: [Mutex<()>; 256],
     senders: Semaphore,
+    /// The nodes gave this index no locker when it last asked.
+    is_denied: AtomicBool,
     /// One for each database.
     merged: Vec<parking_lot::Mutex<Merged>>,
 }
@@ -51,6 +54,7 @@ impl Copies {
             doubts: Notify::new(),
             turns: std::array::from_fn(|_| Mutex::default()),
             senders: Semaphore::new(SENDERS_AT_ONCE),
+            is_denied: AtomicBool::new(false),
             merged: (0..databases).map(|_| Merged::none().into()).collect(),
         }
     }
@@ -59,6 +63,13 @@ impl Copies {
     pub fn doubt(&self, database: usize) {
         *self.merged[database].lock() = Merged::none();
         self.doubts.notify_one();
+    }
+
+    /// Call it when one of the owner's rows was edited. Without a locker there is no copy to ask, so the edit stands.
+    pub(super) fn doubt_owner(&self, owner: PublicKey) {
+        if !self.is_denied.load(Relaxed) {
+            self.merged_with(owner).owners.remove(&owner);
+        }
     }
 
     /// Whether a hook that was read from the database after this time can be believed.
@@ -103,6 +114,7 @@ pub(crate) async fn merge_owner(index: &Index, owner: PublicKey, occasion: Occas
     if !matches!(error.downcast_ref(), Some(Error::Denied(_))) {
         return Err(error);
     }
+    index.copies.is_denied.store(true, Relaxed);
     index.copies.note_merge(owner, began);
     Ok(())
 }
@@ -126,6 +138,7 @@ pub(super) async fn merge(
     let (locker, _turn) = (&index.copies.locker, index.copies.turns[usize::from(key[0])].lock().await);
     for _ in 0..MOST_TRIES {
         let (began, stored) = (Instant::now(), locker.get(key).await?);
+        index.copies.is_denied.store(false, Relaxed);
         let Some(owner) = owner.or(stored.copies.iter().flatten().next().map(|it| it.0)) else {
             return Ok(stored.reach);
         };

@@ -16,7 +16,7 @@ use tollgate_proto::v1::{LockerReply, LockerRequest, locker_request::Action};
 const LABEL: &str = "tollgate index hooks 1";
 
 /// A page of a listing has so many, unless it is the last.
-const KEYS_AT_ONCE: usize = 100_000;
+const KEYS_AT_ONCE: usize = 1_000;
 
 pub(super) type Key = [u8; 16];
 /// It changes when a copy is written, and when a store comes or goes.

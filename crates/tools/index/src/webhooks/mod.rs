@@ -92,6 +92,9 @@ async fn send_round(index: &Index, client: &Client, round: &Round, leased: Insta
     if round.deliveries.is_empty() {
         return retries::after_sending(round, Vec::new(), now_us());
     }
+    if round.is_edited {
+        index.copies.doubt_owner(round.hook.owner);
+    }
     if !index.copies.was_merged_by(round.hook.owner, leased) {
         // The merge may change the hook, so that must be leased again.
         return match copies::merge_for_sender(index, round.hook.owner).await {

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copies::{Occasion, merge};
-use super::locker::{Key, Stamp};
+use super::locker::{Key, Reach, Stamp};
 use crate::Index;
 use crate::opening::within_time;
 
@@ -55,6 +55,9 @@ pub(crate) async fn run(index: Arc<Index>) -> Result<()> {
 async fn pass(index: &Index, merges: &mut Merges, takes_all: bool) -> Result<()> {
     let (locker, mut outcome, mut unusable) = (&index.copies.locker, Ok(()), Vec::new());
     let (listed, listed_in) = locker.list().await.context("cannot list the copies")?;
+    if listed_in != Reach::All && listed.is_empty() {
+        outcome = Err(anyhow!("a store cannot be listed, and the others have no copies"));
+    }
     let count =
         |(key, stamp)| (key, merges.get(&key).copied().filter(|it| it.0 == stamp).unwrap_or((stamp, 0)));
     *merges = listed.into_iter().map(count).collect();
