@@ -13,7 +13,7 @@ MOST_SECONDS = 400
 SHOWN = "the scene shows that"
 
 
-def play(scene: str) -> None:
+def play(scene: str, *, is_fixed: bool = False) -> None:
     script, *words = scene.split()
     command = ["timeout", "--kill-after=20", str(MOST_SECONDS), sys.executable]
     for _ in range(TRIES):
@@ -26,6 +26,8 @@ def play(scene: str) -> None:
         )
         print(played.stdout, played.stderr)
         assert "BUG:" not in played.stdout, SHOWN + played.stdout.partition("BUG:")[2]
+        if is_fixed and played.returncode:
+            break
     if played.returncode:
         pytest.fail(f"the scene could not be set, and exited {played.returncode}")
 
@@ -37,4 +39,4 @@ def test_newest_disks_after_a_backup():
 
 def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
-    play("narrow_node_keeps_leading")
+    play("narrow_node_keeps_leading", is_fixed=True)

@@ -20,7 +20,7 @@ We have the last two causes from the logs and from reading, and did not reproduc
 
 The remedy for `spools_are_read_from_their_pages_…` was a wrong guess. Entries are packed, so one owner's transfers hardly grew the log, and the checkpoint still came from the first seal.
 We saw that when e87b6fcb made checkpoints wait for pages in memory, and by mistake also those that a lagging horizon asks for: the test then failed nine times in ten. 88db6ce7 fixed the product.
-The transfers now have 255 owners, so the log alone makes the checkpoint due. That passed ten runs of ten, with and without the fix. This change has not had a second reading.
+The transfers now have 255 owners, so the log alone makes the checkpoint due. That passed ten runs of ten, with and without the fix. A second reader (a model) found its assertions right, and that 88db6ce7 now has no test.
 
 ## What we left
 

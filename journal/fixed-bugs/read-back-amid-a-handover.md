@@ -1,8 +1,8 @@
 # Amid a handover, a read-back blamed a sound archive
 
 - **Outcome:** Fixed.
-- **Test:** `a_new_leader_that_lags_sends_nobody_to_the_sealed_files`.
-- **Cost:** None.
+- **Test:** `the_followers_of_a_leader_that_lags_are_asked_before_the_sealed_files`.
+- **Cost:** A node whose clock is slow asks the followers too before it reads a sealed payment.
 
 ## How it showed
 
@@ -15,6 +15,8 @@ We have it from reading. A new leader may not yet have applied the payment, and 
 
 ## The fix
 
-No replica's "unlisted" counts for a payment that has yet to expire. The others are asked, and if none lists it, the answer is `no_majority`.
+If the payment has yet to expire, the followers are asked too, and then the sealed files. If none has it, the answer is `no_majority`.
+
+Our first attempt left out the sealed files. A second reader (a model) saw that a node with a slow clock would then refuse payments that were sealed already.
 
 The test stages the replicas' answers. It came with the function that it calls, so it was not run against the old code. The race is too short for the schedule to show that it is gone.

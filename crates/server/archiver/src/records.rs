@@ -50,7 +50,11 @@ pub async fn find_record(
 ) -> Result<PaymentRecord, RetryReason> {
     let has_expired = u64::from(payment.expiry().0) < tollgate_process::wall_clock().seconds();
     let place = ask_in_turn(has_expired, |whom| locate(&archiver, client, payment, whom)).await;
-    read_record(archiver, client, payment, place.ok_or(RetryReason::NoMajority)?).await
+    let place = place.ok_or(RetryReason::NoMajority)?;
+    // This clock may be slow, so it only chooses the name of a failure.
+    let replicas_lag = place == RecordPlace::Unlisted && !has_expired;
+    let record = read_record(archiver, client, payment, place).await;
+    record.map_err(|reason| if replicas_lag { RetryReason::NoMajority } else { reason })
 }
 
 /// A payment that has yet to expire is in no sealed file, so a replica that does not list it only lags. A new leader may, too.
@@ -68,7 +72,7 @@ async fn ask_in_turn<F: Future<Output = Option<RecordPlace>>>(
             None => {}
         }
     }
-    (is_unlisted && has_expired).then_some(RecordPlace::Unlisted)
+    is_unlisted.then_some(RecordPlace::Unlisted)
 }
 
 pub async fn read_record(
@@ -153,7 +157,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_new_leader_that_lags_sends_nobody_to_the_sealed_files() {
+    async fn the_followers_of_a_leader_that_lags_are_asked_before_the_sealed_files() {
         let ask = async |has_expired, follower: Option<RecordPlace>| {
             let answer = |whom| {
                 if whom == HomeReplica::Leader { Some(RecordPlace::Unlisted) } else { follower.clone() }
@@ -162,7 +166,7 @@ mod tests {
         };
         let listed = Some(RecordPlace::Archive { serial: 7 });
         assert_eq!(ask(false, listed.clone()).await, listed);
-        assert_eq!(ask(false, Some(RecordPlace::Unlisted)).await, None);
+        assert_eq!(ask(false, Some(RecordPlace::Unlisted)).await, Some(RecordPlace::Unlisted));
         assert_eq!(ask(true, None).await, Some(RecordPlace::Unlisted));
     }
 

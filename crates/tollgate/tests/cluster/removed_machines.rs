@@ -229,6 +229,11 @@ async fn a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses
 }
 
 #[tokio::test]
+async fn one_witness_is_enough_to_tell_a_node_of_the_removal() {
+    assert!(!is_let_in_by_a_node_that_missed_the_removal(2).await, "the node let it in");
+}
+
+#[tokio::test]
 async fn a_node_that_missed_the_removal_refuses_it_with_no_archive_and_no_witness() {
     let is_in = is_let_in_by_a_node_that_missed_the_removal(3).await;
     known_bug("removal-known-to-nobody-in-reach", "let it in", || assert!(!is_in, "the node let it in"));
