@@ -37,6 +37,11 @@ def test_newest_disks_after_a_backup():
         play("newest_disks_after_a_backup")
 
 
+def test_clock_step_refuses_statuses():
+    with known_bug("clock-step-refuses-statuses", SHOWN):
+        play("clock_step_refuses_statuses")
+
+
 def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
     play("narrow_node_keeps_leading", is_fixed=True)
