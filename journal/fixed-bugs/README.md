@@ -320,6 +320,7 @@
 - [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
 - [After two voters have restarted together while every store is down, a shard answers nothing](restarts-together-in-an-outage.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](restore-beside-newer-nodes.md)
+- [`restore found` gave every new store a damaged `watermark`, although an old store had it sound](restore-copies-a-damaged-mark.md)
 - [A restore can leave more money than was minted](restore-creates-money.md)
 - [After a move of the archive, a restore read the abandoned stores](restore-from-abandoned-stores.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
@@ -450,6 +451,7 @@
 - [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
 - [A file that a store could list but not read was never repaired](unreadable-file.md)
+- [One unreadable `watermark` kept a replaced store from passing, with no alarm](unreadable-mark-blocks-a-new-store.md)
 - [A node that could not read which stores it had used believed a fork](unreadable-record-of-stores.md)
 - [After a false vouch, a replica stops for entries of which no client was told](unreleased-fork-needs-an-operator.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
@@ -479,6 +481,7 @@
 - [A webhook that was newer than the backup of its database was lost with that database](webhooks-newer-than-their-backup.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)
+- [`witness remove` failed at a node of 1.0.0, although it had removed the witness](witness-remove-at-an-old-node.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
 - [Witnesses used stores that a restore had left behind, and then stopped the cluster](witnesses-on-stores-left-behind.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)

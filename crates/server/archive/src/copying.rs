@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive_rules::names;
 
+use crate::mirrors::side_file;
 use crate::{Archive, ArchiveLimits, Error, Finding, Result, Store};
 
 const EXPORTS: &str = "exports";
@@ -77,12 +78,21 @@ async fn mend_file(sources: &[Archive], name: &str, copy: &Archive) -> Result<()
 }
 
 async fn sound_copy(sources: &[Archive], name: &str) -> Finding<Bytes> {
-    Finding::ask_in_turn(sources.iter().map(|source| read(source, name))).await
+    match Finding::ask_in_turn(sources.iter().map(|source| read(source, name))).await {
+        // A restore can do without an idle mark, and the copy then shows the damage as the old stores did.
+        Finding::Unknown(Error::Damaged { .. } | Error::OtherLedger { .. }) if !names::is_permanent(name) => {
+            Finding::ask_in_turn(sources.iter().map(|source| source.store.get(name))).await
+        }
+        finding => finding,
+    }
 }
 
 async fn read(archive: &Archive, name: &str) -> Result<Option<Bytes>> {
     match names::is_permanent(name) {
         true => Ok(archive.checked_file(name).await?.map(|(bytes, _)| bytes)),
-        false => archive.store.get(name).await,
+        false => {
+            let file = side_file(&archive.store, archive.ledger(), archive.epoch().number, name).await?;
+            Ok(file.map(|(bytes, _)| bytes))
+        }
     }
 }

@@ -64,8 +64,8 @@ pub struct Store {
     threads: Option<Arc<Semaphore>>,
     short_calls: Arc<ShortCalls>,
     pub(crate) discards_tables: bool,
-    /// See [`Self::unless_rotten`].
-    suspects_rot: bool,
+    /// The files that [`Self::unless_rotten`] may call damaged.
+    suspects_rot: fn(&str) -> bool,
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
     traffic: Arc<Mutex<Traffic>>,
@@ -88,7 +88,7 @@ impl Store {
             threads: None,
             short_calls: Arc::default(),
             discards_tables: false,
-            suspects_rot: true,
+            suspects_rot: |name| names::is_permanent(name) || names::is_scrub(name),
             doublings,
             traffic: Arc::default(),
             latency: Arc::default(),
@@ -140,7 +140,12 @@ impl Store {
 
     /// For a command whose user may delete what it calls damaged. Only wrong bytes are damage then, and never a failed read.
     pub fn with_only_proved_damage(self) -> Self {
-        Self { suspects_rot: false, ..self }
+        Self { suspects_rot: |_| false, ..self }
+    }
+
+    /// For a caller that only replaces a damaged file with a copy.
+    pub(crate) fn suspecting_any_file(self) -> Self {
+        Self { suspects_rot: |_| true, ..self }
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -282,7 +287,7 @@ impl Store {
     {
         let outcome = read().await;
         // An overloaded store can fool this, so it is only for files that can be replaced without loss.
-        let is_replaceable = self.suspects_rot && (names::is_permanent(name) || names::is_scrub(name));
+        let is_replaceable = (self.suspects_rot)(name);
         let is_suspect = matches!(outcome, Err(Error::Unreadable { .. })) && is_replaceable;
         if !is_suspect || self.folders(folder_of(name)).await.is_err() {
             return outcome;

@@ -123,15 +123,23 @@ impl Mirrors {
 }
 
 impl Archive {
+    /// For mending. A file that the store cannot read while it reads others is damaged, and no reason to wait.
     async fn side_file(&self, name: &str) -> Result<Option<SideFile>> {
-        side_file(&self.store, self.ledger(), self.epoch().number, name).await
+        let store = self.store.clone().suspecting_any_file();
+        match side_file(&store, self.ledger(), self.epoch().number, name).await {
+            Err(damage @ Error::Damaged { .. }) => match self.check_present().await {
+                Err(error) if error.is_outage() => Err(error),
+                _ => Err(damage),
+            },
+            file => file,
+        }
     }
 
     /// What is wrong with each side file that is damaged.
     pub(crate) async fn damaged_side_files(&self) -> Result<Vec<Error>> {
         let (present, mut faults) = (self.epochs().await?.last().map_or(0, |it| it.number), Vec::new());
         for name in side_files(&self.store, present).await? {
-            match self.side_file(&name).await {
+            match side_file(&self.store, self.ledger(), self.epoch().number, &name).await {
                 Err(error) if error.is_transient() => return Err(error),
                 checked => faults.extend(checked.err()),
             }

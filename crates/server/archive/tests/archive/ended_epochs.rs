@@ -86,6 +86,22 @@ async fn the_scrub_reports_any_segment_of_an_ended_epoch_that_every_store_has_lo
 }
 
 #[tokio::test]
+async fn a_copy_takes_an_idle_mark_from_the_store_that_has_it_sound() {
+    let sites = Sites::new().await;
+    let (node, _) = after_an_upgrade(&sites, None).await;
+    let (name, sound) = (names::idle_mark(0, 0), node.idle_mark_in(0, 0).await.unwrap());
+    let sources = [sites.0[0].open().await, sites.0[1].open().await];
+    for (path, is_sound_anywhere) in sites.paths(&name).iter().zip([true, false]) {
+        flip_a_bit(path);
+        let folder = tempfile::tempdir().unwrap();
+        let target = Store::directory(folder.path()).unwrap();
+        Archive::copy_all(&sources, &target, || ()).await.unwrap();
+        let copy = Archive::open(target, LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+        assert_eq!(copy.idle_mark(0).await.ok(), is_sound_anywhere.then_some(sound));
+    }
+}
+
+#[tokio::test]
 async fn a_stream_that_the_first_release_closed_stays_closed_if_an_old_node_wakes() {
     let sites = Sites::new().await;
     let opening = Opening { time: 100, shards: vec![OpeningShard::default()], ..Opening::default() };

@@ -122,6 +122,22 @@ async fn a_scrub_whose_own_record_cannot_be_read_begins_again() {
 }
 
 #[tokio::test]
+async fn a_small_file_that_cannot_be_read_is_mended_and_holds_up_no_comparison() {
+    let (servers, node, _) = with_a_segment().await;
+    let (mark, went_back) = (names::idle_mark(0, 0), names::went_back(0));
+    for archive in node.stores().iter().map(|it| it.opened().unwrap()) {
+        archive.close_stream(origin(), 1).await.unwrap();
+        archive.note_went_back().await.unwrap();
+    }
+    servers[0].rotten.lock().extend([mark.clone(), went_back.clone()]);
+    let (comparison, is_clean) = node.vet_new_stores().await.unwrap();
+    assert_eq!((comparison.restored, is_clean), (vec![went_back, mark.clone()], true));
+
+    servers[0].rotten.lock().extend([mark, names::MANIFEST.into()]);
+    assert!(node.mend_side_files().await.unwrap_err().is_transient(), "no read works");
+}
+
+#[tokio::test]
 async fn an_outage_is_not_taken_for_damage() {
     let (servers, node, name) = with_a_segment().await;
     servers[0].is_down.store(true, Relaxed);
