@@ -34,6 +34,5 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | Ties of fates end unchecked, the test of power cuts takes any `InDoubt`, and a horizon beyond the directory's target is not checked. | Abandon and recover; bound the doubt by the damage's place; demand a stall first. |
 | Wide sweeps, the quota, slow stores and an upgrade beside an absent node are tested without real processes. | Play their old scenes as tests that must pass. |
 | The search of witnesses has a spare only in the third one's zone. | Choose its zone by the seed. |
-| The scene of the follower's read-back is now a unit test. | Play it four times. |
 | No test shows that a lagging horizon makes a checkpoint due while pages are in memory (88db6ce7). | Test that in `multiraft`. |
 | The witness that tells a node of a removal is no longer restarted first. | Restart it without the archive. |

@@ -45,3 +45,8 @@ def test_clock_step_refuses_statuses():
 def test_a_node_with_a_narrow_link_gives_way() -> None:
     """This bug is fixed. Its scene stays, since no other harness narrows all of one node's links."""
     play("narrow_node_keeps_leading", is_fixed=True)
+
+
+def test_new_payments_do_not_wait_for_a_followers_read_back() -> None:
+    """This bug is fixed. Its scene stays, since it measures the delay on real processes."""
+    play("follower_reads_back_first", is_fixed=True)

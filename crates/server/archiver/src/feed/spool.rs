@@ -49,6 +49,16 @@ pub(super) async fn read_here(
     };
     let Some(slice) = slice else { return SpoolAnswer::Trimmed };
     let (watermark, has_more) = (slice.watermark, slice.end != end);
+    // A reader on its way to the present wants no payment, so it need only see the splits.
+    if has_more
+        && filter.since() == u64::MAX
+        && end.position + place.serial == end.serial + place.position
+        && end.position > place.position
+    {
+        let after = vec![FeedPlace { position: end.position, serial: end.serial, ..place }];
+        let batch = FeedBatch::Stream { before: place, payments: Vec::new(), after };
+        return SpoolAnswer::Read { batch, has_records: true, has_more, is_leader };
+    }
     let records = match end.position > place.position {
         true => load_records(&feed.archiver, group, slice).await,
         false => Some(Vec::new()),

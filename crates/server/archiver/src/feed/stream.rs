@@ -196,7 +196,9 @@ impl<'a> StreamReader<'a> {
         if self.call.may_skip_archived
             && let Some(skip) = skip_trimmed(self.call.feed, self.place, self.filter()).await
         {
-            if let Ok(Ok(Some(batch))) = timeout(SKIP_ARCHIVE_AFTER, self.read_archive(read)).await {
+            if self.filter().since() < u64::MAX
+                && let Ok(Ok(Some(batch))) = timeout(SKIP_ARCHIVE_AFTER, self.read_archive(read)).await
+            {
                 return Ok(Some(batch));
             }
             return Ok(Some(skip));
