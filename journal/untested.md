@@ -1,12 +1,13 @@
 # Suspected faults that have no test yet
 
-Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. [A patch](script-patches/open-finds.patch) has the latest of their scripts, as they wrote them. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
+Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
 ## Wrong answers and lost data
 
 | fault | more |
 | --- | --- |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
+| A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 
 ## Security
 

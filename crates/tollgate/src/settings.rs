@@ -36,7 +36,8 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   archive_read_back_s  the seconds within which every archived file is read back whole [default: 30 days]
   archive_delay_ms     for measurements, a delay before every call to the archive [default: 0]
   feed_rate            bytes of payments a second that the node reads for the feed [default: 64MiB]
-  spool_memory         memory for each shard's payments that wait for the archive [default: 24MiB]
+  spool_memory         memory for each shard's payments that wait for the archive [default: 24MiB];
+                       all shards together get at most a sixteenth of the node's memory
   disk_reserve         the free disk below which payments are refused [default: 1GiB and thrice the checkpoints]
   witness.ledger, witness.epoch
                        run as a witness of this cluster, and not as a node; `tollgate init` sets them
