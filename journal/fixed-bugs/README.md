@@ -396,6 +396,7 @@
 - [A bit that flipped in a leader's spool was archived, and every sound copy was dropped](spool-changes-in-memory.md)
 - [While a store was down, spools filled a small node's memory](spools-fill-memory.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
+- [A node called a repaired segment damaged, if it had read the old file's index](stale-index-after-a-repair.md)
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)

@@ -31,5 +31,6 @@
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
+- [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
 - [Without the feed, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-a-complete-search.md)
 - [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)

@@ -38,16 +38,13 @@ impl Archive {
         // The name was made from the coverage, and a file is refused unless its header gives that name.
         assert!(coverage.covers(id));
         let name = names::sealed(&coverage);
-        let index = self.index_for::<AcceptedId>(&self.sealed_indexes, &name, &id.0).await?;
-        let rows = match index.group_for(&id.0) {
-            Some(group) => group.decode(&name, self.read_group(&name, group).await?)?,
-            None => Vec::new(),
-        };
+        let decode = |group: &Group, bytes| group.decode(&name, bytes);
+        let (index, rows) = self.read_at::<AcceptedId, _>(&self.sealed_indexes, &name, &id.0, decode).await?;
         let later_epochs = self.lineage.iter().take_while(|epoch| epoch.number != coverage.epoch);
         let (first, next) = index.first_keys_around(&id.0);
         let (later_from, ids) =
             (later_epochs.map(Epoch::ids_from).min(), (first.map(PaymentId), next.map(PaymentId)));
-        Ok(Some(SealedPart::new(coverage, later_from, ids, rows)))
+        Ok(Some(SealedPart::new(coverage, later_from, ids, rows.unwrap_or_default())))
     }
 
     pub(crate) async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
@@ -182,27 +179,36 @@ impl Archive {
     }
 
     async fn find_payment(&self, name: &str, key: &Key) -> Result<Option<Accepted>> {
-        let index = self.index_for::<Accepted>(&self.segment_indexes, name, key).await?;
-        let Some(group) = index.group_for(key) else { return Ok(None) };
-        group.find(name, self.read_group(name, group).await?, key)
+        let find = |group: &Group, bytes| group.find(name, bytes, key);
+        Ok(self.read_at::<Accepted, _>(&self.segment_indexes, name, key, find).await?.1.flatten())
     }
 
-    async fn index_for<R: Row>(
+    /// A file's index, and what `decode` makes of the row group that can have the key, if any can.
+    async fn read_at<R: Row, T>(
         &self,
         cache: &Cache<Index<R::Header>>,
         name: &str,
         key: &Key,
-    ) -> Result<Arc<Index<R::Header>>> {
+        decode: impl Fn(&Group, Bytes) -> Result<T>,
+    ) -> Result<(Arc<Index<R::Header>>, Option<T>)> {
         // Every answer reads the file, so that a lost one is noticed whichever ID is asked for. If no row group can
         // have the key, only the index is left to read.
-        if let Some(index) = cache.get(name).filter(|index| index.group_for(key).is_some()) {
-            return Ok(index);
+        if let Some(index) = cache.get(name)
+            && let Some(group) = index.group_for(key)
+        {
+            match self.read_group(name, group).await.and_then(|bytes| decode(group, bytes)) {
+                // A repair may have put in another build's encoding of the same rows.
+                Err(Error::Damaged { .. }) => {}
+                decoded => return Ok((index, Some(decoded?))),
+            }
         }
         let index = Arc::new(self.read_index::<R>(name).await?.ok_or_else(|| Error::missing(name))?);
         // Each group also has its column lengths on the heap.
         let bytes = size_of_val(&*index) + index.groups.capacity() * (size_of::<Group>() + 32);
         cache.insert(name, index.clone(), bytes);
-        Ok(index)
+        let Some(group) = index.group_for(key) else { return Ok((index, None)) };
+        let decoded = decode(group, self.read_group(name, group).await?)?;
+        Ok((index, Some(decoded)))
     }
 
     async fn read_group(&self, name: &str, group: &Group) -> Result<Bytes> {

@@ -143,6 +143,8 @@ async fn tally(asks: Vec<impl Future<Output = io::Result<Option<bool>>>>, pause:
 mod tests {
     use std::cell::Cell;
 
+    use tollgate_known_bug::known_bug;
+
     use super::*;
 
     #[test]
@@ -160,6 +162,19 @@ mod tests {
         }
         assert!(Denial::load(folder.path(), 2).note(1, tally(2, 2, 0)).is_ok());
         assert!(Denial::load(folder.path(), 2).note(1, tally(3, 0, 0)).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_witnesses_on_the_same_clones_do_not_outvote_seven() {
+        let folder = tempfile::tempdir().unwrap();
+        let denial = Denial::load(folder.path(), 1);
+        let is_denied = async |on_clones: usize| {
+            let asks = (0..9).map(|place| async move { Ok(Some(place < on_clones)) });
+            denial.note(0, tally(asks.collect(), LOOK_WITHIN / 4).await).is_err()
+        };
+        assert!(is_denied(1).await);
+        let is_denied = is_denied(2).await;
+        known_bug("clones-of-every-store", "may write", || assert!(is_denied, "the node may write"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -459,3 +459,33 @@ async fn a_damaged_note_or_idle_mark_of_the_present_epoch_is_repaired_and_an_abs
     assert_eq!(node.mend_side_files().await.unwrap().restored, [mark.as_str(); 2]);
     assert_eq!(archives[1].idle_mark(0).await.unwrap(), Some(IdleMark { at: origin(), watermark: 0 }));
 }
+
+/// Builds encode one segment differently, so amid an upgrade the two stores may get different bytes.
+#[tokio::test]
+async fn a_segment_that_is_restored_in_another_encoding_is_read_again() {
+    let folders = [(); 2].map(|()| TempDir::new().unwrap());
+    let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/archive-2.tar.gz");
+    let stores = folders.each_ref().map(|folder| {
+        run(Command::new("tar").arg("-xzf").arg(&data).current_dir(folder));
+        Store::directory(&folder.path().join("archive")).unwrap()
+    });
+    let ledger = Archive::describe(&stores[0]).await.unwrap().0.ledger;
+    let node = Mirrors::new(2);
+    for (mirror, store) in node.stores().iter().zip(stores) {
+        mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
+        mirror.confirm(node.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+    }
+    let [old, new] = [0, 1].map(|number| node.stores()[number].opened().unwrap());
+    let start = old.survey(Depth::Everything).await.unwrap().streams[0].origin;
+    let (name, payments) = (names::segment(&start), old.segment_at(&start).await.unwrap().unwrap().payments);
+    let [old_file, new_file] = folders.each_ref().map(|folder| folder.path().join("archive").join(&name));
+    fs::remove_file(&new_file).unwrap();
+    upload(new, start, &Vec::from_iter(payments.iter().cloned().map(Record::Payment)), 0).await;
+    assert_ne!(fs::read(&old_file).unwrap(), fs::read(new_file).unwrap());
+
+    let fetch = async || old.fetch(&payments[0].id, payments[0].serial).await.unwrap();
+    assert_eq!(fetch().await.as_ref(), payments.first());
+    fs::remove_file(old_file).unwrap();
+    assert!(node.restore(&name).await.unwrap());
+    assert_eq!(fetch().await.as_ref(), payments.first());
+}

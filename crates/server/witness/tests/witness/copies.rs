@@ -1,6 +1,7 @@
 use std::fs;
 
 use tollgate_archive::{ArchiveLimits, Epoch, EpochCut, Predecessor, Waiver, WitnessCopy, names};
+use tollgate_known_bug::known_bug;
 
 use super::*;
 
@@ -65,6 +66,29 @@ async fn lost_copies_are_written_again_once_a_roster_names_the_new_start() {
     for store in 0..2 {
         until(async || archived_count(&site, store).await == Some(5)).await;
     }
+}
+
+/// A link to itself fails every read until it is replaced, as a rotten file does.
+#[tokio::test]
+async fn a_copy_that_cannot_be_read_is_written_again() {
+    let (site, mut node, _) = stopped_witness().await;
+    let _witness = site.start().await;
+    node.read_until(Standing::Checked).await;
+    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    let link = site.folder.path().join("link");
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    fs::rename(link, &file).unwrap();
+    let naming = naming_mark(&mut node, 2, 5).await;
+    node.ask(naming).await;
+    until(async || archived_count(&site, 1).await == Some(5)).await;
+    let is_behind = async || node.client.status(ID).await.is_ok_and(|it| it.archive_lag_ms > Some(3_000));
+    until(async || !file.is_symlink() || is_behind().await).await;
+    known_bug("unreadable-copy-of-marks", "still unreadable", || {
+        assert!(fs::read(&file).is_ok(), "the copy is still unreadable")
+    });
+
+    fs::remove_file(file).unwrap();
+    until(async || archived_count(&site, 0).await == Some(5)).await;
 }
 
 #[tokio::test]
