@@ -177,6 +177,7 @@
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
 - [Look-ups blamed a sound archive](look-ups-blame-a-sound-archive.md)
+- [With five replicas and a zone down, a lossy node kept leading](lossy-leader-beside-a-dead-zone.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
 - [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
@@ -487,4 +488,5 @@
 - [Witnesses used stores that a restore had left behind, and then stopped the cluster](witnesses-on-stores-left-behind.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 - [A node that had hung ousted its replacement](woken-twin-ousts-its-replacement.md)
+- [A validator that woke while its replacement was paused ousted that](woken-validator-ousts-its-replacement.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)

@@ -8,7 +8,7 @@ An independent tester of the core (a model) dropped 27% of the packets on one zo
 
 [The rule for bad links](node-with-a-bad-link-keeps-leading.md) was written for three replicas. A node blamed itself only if it had no good link at all, and the one to its neighbour in the zone was good. And any partner's complaint excused it, so two lossy nodes excused each other.
 
-Both halves now count majorities. A node complains if its good links give it a majority in none of its groups. It is excused only if some group has no majority that does not complain.
+Both halves now count majorities. A node complains if its good links give it a majority in none of its groups, [not counting voters that are down](lossy-leader-beside-a-dead-zone.md). It is excused only if some group has no majority that does not complain.
 
 In one run of each of the tester's two scenes, the longest wait was 6.1 and 7.2 s, and after the first 15 s it was 0.1 s.
 

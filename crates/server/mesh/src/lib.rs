@@ -193,7 +193,7 @@ impl Mesh {
         let peers =
             Vec::from_iter(voters.iter().filter(|&&it| it != me).filter_map(|it| table.peers.get(it)));
         let links = peers.iter().map(|it| (it.node, it.round_trips.lock().quality(now))).collect();
-        let complains = round_trips::must_complain(me, groups, &links);
+        let complains = round_trips::must_complain(groups, &links);
         for peer in &peers {
             if peer.round_trips.lock().begin_probe(now, peer.last_heard().1) {
                 batch.probe_directly(peer.node, complains);

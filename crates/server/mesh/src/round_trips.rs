@@ -1,7 +1,7 @@
 //! Times round trips to a node's partners, and tells whether its own link to the network is bad.
 //!
 //! Loss and a lack of bandwidth both show as late echoes. One slow link could be the fault of either end, so a node blames itself
-//! only if its good ones give it a majority in none of its groups, and each of those has a majority that does not complain of the same.
+//! only if in none of its groups it has as many good ones as bad ones, and each group has a majority that does not complain of the same.
 //! Where all links are full, moving leaders only adds to the load.
 //! An outage makes one echo late, however long it lasts, and so does not count.
 
@@ -97,10 +97,13 @@ impl RoundTrips {
     }
 }
 
-/// Whether `me` has a bad link, and too few good ones for a majority in any of its `groups`.
-pub fn must_complain(me: NodeId, groups: &[&Membership], links: &BTreeMap<NodeId, LinkQuality>) -> bool {
-    let is_reached = |node| node == me || links.get(&node) == Some(&LinkQuality::Good);
-    links.values().any(|&it| it == LinkQuality::Bad) && !groups.iter().any(|it| it.has_quorum(is_reached))
+/// Whether a node has a bad link, and in each of its `groups` no good one, or fewer than bad ones. Voters that are down count for neither.
+pub fn must_complain(groups: &[&Membership], links: &BTreeMap<NodeId, LinkQuality>) -> bool {
+    let is_well_linked = |group: &&Membership| {
+        let count = |quality| group.voters().filter(|it| links.get(&it.node) == Some(&quality)).count();
+        count(LinkQuality::Good) >= count(LinkQuality::Bad).max(1)
+    };
+    links.values().any(|&it| it == LinkQuality::Bad) && !groups.iter().any(is_well_linked)
 }
 
 /// `complainers` are the nodes that must complain, which may include `me`.
@@ -173,13 +176,19 @@ mod tests {
     /// Node 0 has these links to the other voters of its one group.
     fn complains(links: &[LinkQuality]) -> bool {
         let group = Membership::founding((0..=links.len() as u32).map(NodeId));
-        must_complain(NodeId(0), &[&group], &(1..).map(NodeId).zip(links.iter().copied()).collect())
+        must_complain(&[&group], &(1..).map(NodeId).zip(links.iter().copied()).collect())
     }
 
     #[test]
     fn among_five_voters_one_good_link_is_too_few() {
         assert!(complains(&[Good, Bad, Bad, Bad]));
         assert!(!complains(&[Good, Good, Bad, Bad]));
+    }
+
+    #[test]
+    fn voters_that_are_down_make_nobody_with_one_bad_partner_complain() {
+        assert!(!complains(&[Good, Bad, Silent, Silent]));
+        assert!(complains(&[Bad, Bad, Silent, Silent]) && complains(&[Good, Bad, Bad, Silent]));
     }
 
     #[test]

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -23,6 +24,8 @@ const NOTE: &str = "superseded";
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// By then a successor at another address has told the directory, and that has told every node.
 const ANNOUNCED_WITHIN: Duration = Duration::from_secs(5);
+const FIRST_ASK_AFTER: Duration = Duration::from_secs(4);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const NODES_ASKED: usize = 9;
 
 pub fn exit(data_dir: &Path, evidence: &str) -> ! {
@@ -32,9 +35,29 @@ pub fn exit(data_dir: &Path, evidence: &str) -> ! {
 }
 
 /// Exits if another process answers as this node at `address`, which the directory has taken in place of this one's.
-pub async fn exit_if_displaced(peers: &PeerViews, data_dir: &Path, address: &str) {
-    if call(&peers.identity, peers.peer_ip, address, &PeerCall::Identify.encode()).await == Some(peers.id) {
-        exit(data_dir, &format!("the directory now has it at {address}"));
+///
+/// If none does, it may only be paused. So the caller, which takes its place back, must run the returned future for as long as it has no
+/// replica. That goes on asking, and has ended this process before the other, which waits first, asks in its turn.
+pub async fn exit_if_displaced(
+    peers: Arc<PeerViews>,
+    data_dir: PathBuf,
+    address: String,
+) -> impl Future<Output = ()> {
+    let ask_after = move |pause| {
+        let (peers, data_dir, address) = (peers.clone(), data_dir.clone(), address.clone());
+        async move {
+            sleep(pause).await;
+            let request = PeerCall::Identify.encode();
+            if call(&peers.identity, peers.peer_ip, &address, &request).await == Some(peers.id) {
+                exit(&data_dir, &format!("it has announced itself at {address}"));
+            }
+        }
+    };
+    ask_after(FIRST_ASK_AFTER).await;
+    async move {
+        loop {
+            ask_after(ASK_AGAIN_AFTER).await;
+        }
     }
 }
 

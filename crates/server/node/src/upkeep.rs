@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tollgate_admission::{Admission, Meters};
 use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeLifecycle, NodeProfile, NodeRecord, View};
@@ -82,11 +82,20 @@ pub async fn announce_addresses(
         sleep(MEASURE_EVERY).await;
     }
     let mut was_listed = !differs(&views.borrow());
+    let has_replica = move |view: &Arc<View>| view.routes().any(|it| it.membership.on(id).is_some());
+    let mut search_for_twin = JoinSet::new();
     while let Ok(view) = views.wait_for(differs).await.map(|it| it.clone()) {
-        let has_replica = view.routes().any(|it| it.membership.on(id).is_some());
         let listed = view.node(id).map(|it| &it.profile.peer_address).filter(|&it| *it != peer_address);
-        if let Some(address) = listed.filter(|_| was_listed && !has_replica) {
-            superseded::exit_if_displaced(&peers, &data_dir, address).await;
+        if let Some(address) = listed.filter(|_| was_listed && !has_replica(&view)) {
+            search_for_twin.shutdown().await;
+            let asks = superseded::exit_if_displaced(peers.clone(), data_dir.clone(), address.clone()).await;
+            let mut views = views.clone();
+            search_for_twin.spawn(async move {
+                tokio::select! {
+                    () = asks => {}
+                    _ = views.wait_for(has_replica) => {}
+                }
+            });
         }
         if let Err(error) = lanes.command(command.clone()).await {
             tracing::warn!(%error, "cannot tell the directory of this node's new addresses");

@@ -5,7 +5,7 @@ use std::{fs, process::Command, time::Duration};
 use tempfile::TempDir;
 use tollgate_admin::NodeState;
 use tollgate_client::Error;
-use tollgate_local::{LocalCluster, Spec};
+use tollgate_local::{LocalCluster, LocalNode, Spec};
 
 use crate::support::{PATIENCE, TestCluster, eventually, with_home};
 
@@ -253,4 +253,40 @@ async fn the_earlier_twin_of_a_node_without_replicas_exits() {
     })
     .await;
     assert!(cluster.local.node_mut(validator).is_running());
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_later_one_was_paused_when_it_woke() {
+    let mut cluster = TestCluster::start().await;
+    let validator = cluster.local.add_node().unwrap();
+    cluster.local.node_mut(validator).set("role", "validator");
+    cluster.local.start().await.unwrap();
+    let (_dir, mut copy) = back_up(&mut cluster, validator).await;
+    let original = cluster.local.node(validator).peer_address.to_string();
+    let address = format!("{}:7309", cluster.local.node(validator).peer_listen.ip());
+    ["peer_listen", "peer_address"].iter().for_each(|key| copy.node_mut(validator).set(key, &address));
+    let admin = cluster.admin(0);
+    let is_at = async |address: &str| {
+        (admin.status().await.ok()?.nodes[validator].peer_address == address).then_some(())
+    };
+    let has_announced =
+        |node: &LocalNode| node.log_tail(usize::MAX).contains("has this node's new addresses").then_some(());
+
+    cluster.local.node_mut(validator).kill();
+    let earlier = copy.node_mut(validator);
+    earlier.start().unwrap();
+    eventually("the first announcement", async || has_announced(earlier)).await;
+    earlier.pause();
+    cluster.local.start().await.unwrap();
+    let later = cluster.local.node_mut(validator);
+    eventually("the second announcement", async || has_announced(later)).await;
+    eventually("the later one's address", async || is_at(&original).await).await;
+    later.pause();
+    earlier.resume();
+    eventually("the earlier one's address", async || is_at(&address).await).await;
+
+    later.resume();
+    assert_eq!(earlier.wait_for_exit(PATIENCE).await.expect("it must exit").code(), Some(3));
+    eventually("the later one's address again", async || is_at(&original).await).await;
+    assert!(later.is_running());
 }
