@@ -7,6 +7,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | fault | more |
 | --- | --- |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
+| A store that hangs only at the witnesses may use up their 64 looks for probes, after which they cannot expose clones. | [entry](open-bugs/clones-of-every-store.md) |
 | A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 
 ## Security
@@ -27,6 +28,8 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
 | A call of the feed fails, and must be repeated, if a store dies in the middle of a segment that the other store has in another build's encoding. | [entry](fixed-bugs/stale-index-after-a-repair.md) |
 | Twins of a node without replicas that are paused in turn, or cut off from each other, may end the later one or both. | [entry](fixed-bugs/woken-validator-ousts-its-replacement.md) |
+| With the stores down, a spare witness that restarts may never end its hearing, so a raise of the format may stop half way. | [manual](../docs/upgrade-and-restore.md) |
+| `move-archive` refuses if the ledger's ID in one note is damaged in both old stores. | [manual](../docs/runbook.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 
@@ -39,3 +42,4 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The search of witnesses has a spare only in the third one's zone. | Choose its zone by the seed. |
 | No test shows that a lagging horizon makes a checkpoint due while pages are in memory (88db6ce7). | Test that in `multiraft`. |
 | The witness that tells a node of a removal is no longer restarted first. | Restart it without the archive. |
+| No test fails if a follower on its way to the present reads the archive or jumps over a split, or if a slow clock stops the read-back of a sealed payment. | Test each in the archiver. |
