@@ -11,3 +11,7 @@ Each replica kept 24 MiB of its spool in memory, however many replicas the node 
 The spools of a node now share a sixteenth of its memory, in equal parts for its lanes. A shard may use what the others leave, so one busy shard spills no sooner than it must.
 
 In the tester's two scenes, the fullest node now reaches 131 and 153 MiB, and no purchase is refused.
+
+A tester of that fix (a model) then restarted a node amid the outage, and it reached 722 MiB. The shares are set at each tick, and a start replays its logs before the first.
+A shard now begins with a thirty-second of its lane's room, and the same scene peaks at 177 MiB. The simulator's test also restarts its node, and fails without this.
+Each replica's open page, of up to 560 KiB, is outside the bound, and so are the pages that wait for the disk.

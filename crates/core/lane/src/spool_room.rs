@@ -7,6 +7,11 @@ use tollgate_multiraft::disk::{Disk, History};
 
 use crate::group::GroupMachine;
 
+/// A shard's room until the first tick, and so while it replays its log. Few lanes have more shards than this allows for.
+pub(crate) fn first_share(bytes: Option<u64>) -> u64 {
+    bytes.map_or(u64::MAX, |bytes| bytes / 32)
+}
+
 pub(crate) fn share_out<D: Disk + History>(bytes: u64, host: &mut MultiRaft<GroupMachine<D>, D>) {
     let (mut shards, mut used) = (Vec::new(), 0);
     for (_, machine) in host.machines_mut() {

@@ -33,12 +33,23 @@ fn the_spools_of_a_lane_share_its_memory() {
         shards.iter().for_each(|&shard| _ = script.pay_on(shard, node));
     }
 
-    let lanes = script.world.servers[script.server(node)].process.as_ref().unwrap().threads.len() as u64;
-    let spools = Vec::from_iter(script.world.replicas().filter(|it| it.0 == node).map(|it| it.1.shard.spool));
-    assert!(
-        shards.len() as u64 > lanes && spools.iter().map(|it| it.size_bytes).sum::<u64>() > 3 * LANE_BYTES
-    );
-    let in_memory: u64 = spools.iter().map(|it| it.memory_bytes).sum();
-    let open_pages = shards.len() as u64 * PAGE_BYTES;
-    assert!(in_memory <= lanes * LANE_BYTES + open_pages, "{in_memory} bytes are in memory");
+    let expect_within_bound = |script: &AttackScript| {
+        let lanes = script.world.servers[script.server(node)].process.as_ref().unwrap().threads.len() as u64;
+        let spools =
+            Vec::from_iter(script.world.replicas().filter(|it| it.0 == node).map(|it| it.1.shard.spool));
+        assert!(
+            shards.len() as u64 > lanes
+                && spools.iter().map(|it| it.size_bytes).sum::<u64>() > 3 * LANE_BYTES
+        );
+        let in_memory: u64 = spools.iter().map(|it| it.memory_bytes).sum();
+        let open_pages = shards.len() as u64 * PAGE_BYTES;
+        assert!(in_memory <= lanes * LANE_BYTES + open_pages, "{in_memory} bytes are in memory");
+    };
+    expect_within_bound(&script);
+
+    // A start replays the logs before its first tick.
+    let server = script.server(node);
+    script.world.crash(server);
+    script.world.start(server);
+    expect_within_bound(&script);
 }
