@@ -22,6 +22,7 @@
 - [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
 - [A backup of 1.0.0's SQLite file was opened under the upgraded file's log](backup-of-the-release-fitted-any-log.md)
 - [A payer's backup paid a request again](backup-paid-a-request-again.md)
+- [Without `--invoice`, a backup received a coin with which an invoice was taken](backup-receives-an-invoices-coin.md)
 - [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
 - [A backup with a receipt in doubt took its invoice again](backup-with-a-receipt-in-doubt.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
@@ -46,6 +47,8 @@
 - [A merge undid a loaded dump or a removal by 1.0.0, and an old disk of 1.0.0 undid a new secret](copies-undid-edits-of-hooks.md)
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
+- [A second lost payment hid a cover, so a request or a refund was paid again](cover-behind-a-lost-payment.md)
+- [One owner's token could search the covered coins of others](cover-tells-of-other-owners.md)
 - [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
@@ -220,6 +223,7 @@
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
 - [A majority on old disks spent coins twice](old-majority.md)
+- [One node of 1.0.0 made the wallet repeat a covered refund](old-node-hides-a-cover.md)
 - [Nodes of 657d967a acked payments after "The upgrade is finished", and those coins were spent again](old-nodes-pass-the-fence.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](old-statuses-all-late.md)
 - [Statuses of old payments were refused above 2,000 a second](old-statuses-refused.md)

@@ -6,7 +6,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::{Extension, Router, extract, extract::State};
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES, PublicKey};
+use tollgate_payment::{
+    Amount, ClientRequest, ClientResponse, MAX_SIGNED_BYTES, Output, PaymentStatus, PublicKey,
+};
 use tollgate_proto::v1::feed_server::FeedServer;
 use tollgate_proto::v1::locker_request::Action;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
@@ -250,13 +252,16 @@ impl Tollgate for Grpc {
 
     async fn get_cover(&self, request: Request<v1::CoverRequest>) -> GrpcResult<v1::Cover> {
         let (caller, asked) = (self.payer_or_reader(&request)?, request.get_ref());
-        let owners = asked.owners.iter().map(|it| it[..].try_into().map(PublicKey)).collect::<Result<_, _>>();
-        let question = CoverQuestion {
-            payment: payment_id(&asked.payment_id)?,
-            owners: owners.map_err(|_| Status::invalid_argument("an owner is 32 bytes"))?,
-            refund_up_to: asked.refund_up_to,
+        let output = |amount| asked.owner[..].try_into().map(|key| Output { owner: PublicKey(key), amount });
+        let output = Amount::new(asked.amount).map(output).transpose();
+        let lost_output = output.map_err(|_| Status::invalid_argument("an owner is 32 bytes"))?;
+        let payment = payment_id(&asked.payment_id)?;
+        let is_accepted = match self.service.ask_one(caller, ClientRequest::Status(payment)).await {
+            ClientResponse::Status(PaymentStatus::Unavailable(_)) => return or_retry(None),
+            ClientResponse::Status(status) => status == PaymentStatus::Accepted,
+            other => unreachable!("{other:?} answers another request"),
         };
-        or_retry(self.service.cover(caller, question).await)
+        or_retry(self.service.cover(caller, CoverQuestion { payment, is_accepted, lost_output }).await)
     }
 
     async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {

@@ -15,7 +15,8 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
+    ClientRequest, ClientResponse, Expiry, Ledger, Output, PaymentId, PaymentRecord, PublicKey, Retry,
+    RetryReason,
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::{Cover, Reservation, Watermark};
@@ -123,7 +124,7 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
-    /// `None` means "retry".
+    /// The caller has just been charged for the status. `None` means "retry".
     fn cover(&self, _caller: Caller, _question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
         Box::pin(async { Some(Cover::default()) })
     }
@@ -153,11 +154,11 @@ pub trait Service: Send + Sync + 'static {
     }
 }
 
-/// The fields of `CoverRequest`, which `tollgate.proto` describes.
+/// The fields of `CoverRequest`, which `tollgate.proto` describes, and the payment's status.
 pub struct CoverQuestion {
     pub payment: PaymentId,
-    pub owners: Vec<PublicKey>,
-    pub refund_up_to: u64,
+    pub is_accepted: bool,
+    pub lost_output: Option<Output>,
 }
 
 /// The actions of `UseLocker`, which `tollgate.proto` describes.

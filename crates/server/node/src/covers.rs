@@ -1,33 +1,45 @@
 //! Answering `GetCover`.
 //!
-//! Of a covered parent the ledger keeps only the ID and the covered coins. So nobody can tell what it was for, and a coin counts
-//! as a refund of any payment that it could be a refund of.
+//! Of a covered parent the ledger keeps only the ID and the covered coins. Their money may have passed through any number of lost
+//! payments, so nobody can tell whose it was, and every payment that may be older than a cover is in doubt.
+//!
+//! No answer depends on another owner's coins, except to confirm one that the caller states in full. So any token may ask.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tollgate_api::{Cover, CoverQuestion};
 use tollgate_archive::Opening;
 use tollgate_archiver::{Archiver, find_record};
-use tollgate_payment::{Input, Payment, PublicKey, SignedPayment};
+use tollgate_payment::{Input, Output, PaymentId};
 use tollgate_topology::ClientId;
 
 /// `None` means "retry".
 pub async fn answer(archiver: &Arc<Archiver>, client: ClientId, question: CoverQuestion) -> Option<Cover> {
-    let CoverQuestion { payment, owners, refund_up_to } = question;
+    let CoverQuestion { payment, is_accepted, lost_output } = question;
     let openings = Vec::from_iter(archiver.epochs()?.iter().filter_map(|it| it.opening.as_ref()));
-    if refund_up_to == 0 {
-        let is_meant = |coin: &Input| coin.coin.payment == payment && owners.contains(&coin.owner);
-        let is_covered = openings.iter().any(|it| it.cover.iter().any(is_meant));
-        return Some(Cover { is_covered, ..Cover::default() });
+    if let Some(output) = lost_output {
+        return Some(of_lost(&openings, payment, output));
     }
-    let record = find_record(archiver.clone(), client, payment).await.ok()?;
-    let signed = SignedPayment::decode(record.signed).ok()?;
-    let sale = Sale { payment: signed.payment(), timestamp_us: record.timestamp_us, paid: refund_up_to };
-    Some(Cover {
-        is_covered: openings.iter().any(|it| sale.may_be_refunded_by(it, &owners)),
-        may_predate_a_loss: last_with_losses(&openings).is_some_and(|it| sale.may_predate(it)),
-    })
+    let timestamp_us = match is_accepted {
+        true => find_record(archiver.clone(), client, payment).await.ok()?.timestamp_us,
+        false => u64::MAX,
+    };
+    // The newest comes first.
+    let relevant = [openings.iter().copied().find(|it| !it.cover.is_empty()), last_with_losses(&openings)];
+    let [may_predate_a_cover, may_predate_a_loss] =
+        relevant.map(|it| it.is_some_and(|opening| may_predate(opening, payment, timestamp_us)));
+    Some(Cover { is_covered: false, may_predate_a_loss, may_predate_a_cover })
+}
+
+fn of_lost(openings: &[&Opening], payment: PaymentId, Output { owner, amount }: Output) -> Cover {
+    let is_meant = |it: &Input| (it.coin.payment, it.owner, it.amount) == (payment, owner, amount);
+    Cover {
+        is_covered: openings.iter().any(|it| it.cover.iter().any(is_meant)),
+        may_predate_a_loss: false,
+        may_predate_a_cover: openings
+            .iter()
+            .any(|it| !it.cover.is_empty() && it.losses.may_include(&payment)),
+    }
 }
 
 /// The newest comes first, and each has the holes of those before it too.
@@ -36,36 +48,15 @@ fn last_with_losses<'a>(openings: &[&'a Opening]) -> Option<&'a Opening> {
     openings.iter().copied().take_while(|it| holes > 0 && it.losses.holes.len() == holes).last()
 }
 
-struct Sale<'a> {
-    payment: &'a Payment,
-    timestamp_us: u64,
-    paid: u64,
-}
-
-impl Sale<'_> {
-    /// A payment that was lost and sent again is older than its timestamp.
-    fn may_predate(&self, opening: &Opening) -> bool {
-        self.timestamp_us <= opening.time || opening.losses.may_include(&self.payment.id())
-    }
-
-    /// A refund goes to a payer, or to one of the `others`.
-    fn may_be_refunded_by(&self, opening: &Opening, others: &[PublicKey]) -> bool {
-        if !self.may_predate(opening) {
-            return false;
-        }
-        let payees =
-            BTreeSet::from_iter(self.payment.inputs().map(|it| it.owner).chain(others.iter().copied()));
-        let parents = BTreeSet::from_iter(self.payment.inputs().map(|it| it.coin.payment));
-        opening.cover.iter().any(|it| {
-            it.amount.get() <= self.paid && payees.contains(&it.owner) && !parents.contains(&it.coin.payment)
-        })
-    }
+/// A payment that was lost and sent again is older than its timestamp.
+fn may_predate(opening: &Opening, payment: PaymentId, timestamp_us: u64) -> bool {
+    timestamp_us <= opening.time || opening.losses.may_include(&payment)
 }
 
 #[cfg(test)]
 mod tests {
     use tollgate_archive::{Hole, Losses};
-    use tollgate_payment::{Amount, Draft, Expiry, Output, PaymentId};
+    use tollgate_payment::{Amount, Expiry, PublicKey};
     use tollgate_topology::IdRange;
 
     use super::*;
@@ -82,30 +73,37 @@ mod tests {
         assert_eq!(last_with_losses(&[&first]), None);
     }
 
+    fn id(byte: u8, expiry: u32) -> PaymentId {
+        PaymentId([byte; 32]).with_expiry(Expiry(expiry))
+    }
+
+    fn opening(cover: Vec<Input>) -> Opening {
+        let hole = Hole { range: IdRange::ALL, first_expiry: Expiry(10), last_expiry: Expiry(50) };
+        let losses = Losses { holes: vec![hole], ..Losses::default() };
+        Opening { time: 100, cover, losses, ..Opening::default() }
+    }
+
     #[test]
-    fn only_a_coin_that_could_be_a_refund_counts_as_one() {
-        let [payer, shop, friend] = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
-        let coin = |parent, owner, amount| Input {
-            coin: PaymentId([parent; 32]).coin(0),
-            owner,
-            amount: Amount::new(amount).unwrap(),
+    fn a_payment_is_new_only_if_both_its_timestamp_and_its_id_are() {
+        let is_old = |expiry, timestamp_us| may_predate(&opening(Vec::new()), id(1, expiry), timestamp_us);
+        assert_eq!([is_old(51, 100), is_old(50, 101), is_old(51, 101)], [true, true, false]);
+    }
+
+    #[test]
+    fn a_covered_coin_is_confirmed_only_if_it_is_stated_in_full() {
+        let output =
+            |key, amount| Output { owner: PublicKey([key; 32]), amount: Amount::new(amount).unwrap() };
+        let Output { owner, amount } = output(1, 250);
+        let covered = opening(vec![Input { coin: id(1, 50).coin(0), owner, amount }]);
+        let answer = |opening, id, output| {
+            let cover = of_lost(&[opening], id, output);
+            (cover.is_covered, cover.may_predate_a_cover)
         };
-        let spent = coin(1, payer, 250);
-        let draft = Draft::transfer(vec![spent], vec![Output { owner: shop, amount: spent.amount }]);
-        let payment = &draft.expiring(Expiry(50)).seal().unwrap();
-        let counts = |covered, timestamp_us, last_expiry, others: &[PublicKey]| {
-            let hole =
-                Hole { range: IdRange::ALL, first_expiry: Expiry(0), last_expiry: Expiry(last_expiry) };
-            let losses = Losses { holes: vec![hole], ..Losses::default() };
-            let opening = Opening { time: 100, cover: vec![covered], losses, ..Opening::default() };
-            Sale { payment, timestamp_us, paid: 250 }.may_be_refunded_by(&opening, others)
-        };
-        assert!(counts(coin(2, payer, 250), 100, 49, &[]));
-        assert!(counts(coin(2, friend, 1), 100, 49, &[friend]));
-        assert!(counts(coin(2, payer, 250), 101, 50, &[]), "the payment may have been sent again");
-        assert!(!counts(coin(2, payer, 250), 101, 49, &[]), "the payment is new");
-        assert!(!counts(coin(2, payer, 251), 100, 49, &[]));
-        assert!(!counts(coin(2, friend, 250), 100, 49, &[]));
-        assert!(!counts(spent, 100, 49, &[]), "the coin is older than the payment");
+        assert_eq!(answer(&covered, id(1, 50), output(1, 250)), (true, true));
+        for (byte, key, amount) in [(2, 1, 250), (1, 2, 250), (1, 1, 249), (1, 1, 251)] {
+            assert_eq!(answer(&covered, id(byte, 50), output(key, amount)), (false, true));
+        }
+        assert_eq!(answer(&covered, id(1, 51), output(1, 250)), (false, false));
+        assert_eq!(answer(&opening(Vec::new()), id(1, 50), output(1, 250)), (false, false));
     }
 }

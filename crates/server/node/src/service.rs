@@ -171,8 +171,7 @@ impl Service for PublicService {
 
     fn cover(&self, caller: Caller, question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
         Box::pin(async move {
-            self.admit_look_up(caller).then_some(())?;
-            match self.has_cover || (question.refund_up_to > 0 && self.last_lost_expiry > Expiry(0)) {
+            match self.has_cover || (question.lost_output.is_none() && self.last_lost_expiry > Expiry(0)) {
                 true => crate::covers::answer(&self.archiver, caller.client, question).await,
                 false => Some(Cover::default()),
             }

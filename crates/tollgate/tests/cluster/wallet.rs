@@ -84,7 +84,7 @@ fn stdout_of(mut command: Command) -> String {
 }
 
 /// Returns the flag that presents the new token.
-fn issue(cluster: &TestCluster, args: &str) -> String {
+pub fn issue(cluster: &TestCluster, args: &str) -> String {
     format!("--token {}", stdout_of(tollgate(cluster, &format!("credential issue {args}"))))
 }
 
@@ -212,6 +212,17 @@ async fn no_backup_takes_an_invoice_again() {
     shop.run(&spent);
     after_spending.refuses(&spent, "already taken");
     assert_eq!(shop.run("balance")["balance"], "1");
+}
+
+#[tokio::test]
+async fn a_backup_that_has_seen_an_invoices_coin_does_not_receive_it_without_the_invoice() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let [coin, _] = bob.pay(&shop.address("address --invoice a"), 100);
+    shop.run("balance");
+    let backup = shop.copy("backup", "");
+    shop.run(&format!("receive {coin} --invoice a --deadline 90"));
+    backup.refuses(&format!("receive {coin} --deadline 90"), "already spent");
 }
 
 #[tokio::test]

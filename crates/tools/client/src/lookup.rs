@@ -1,6 +1,6 @@
 //! Reading whole payments back from the ledger, however old they are.
 
-use tollgate_payment::{Amount, CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
+use tollgate_payment::{CoinId, Output, PaymentId, PaymentLookup, PublicKey, SignedPayment};
 use tollgate_proto::v1::{
     Access, AccessRequest, Cover, CoverRequest, LockerReply, LockerRequest, access::Level,
 };
@@ -58,38 +58,27 @@ impl Client {
         self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
     }
 
-    /// Whether a restore has lost the payment, and covered a coin that it gave to one of the `payees`, who has so had the money.
-    pub async fn is_covered(
-        &self,
-        id: PaymentId,
-        payees: impl IntoIterator<Item = PublicKey>,
-    ) -> Result<bool, Error> {
-        Ok(self.ask_about_cover(id, Vec::from_iter(payees), 0).await?.is_covered)
+    /// What restores have covered of this output of a payment that is lost for good.
+    pub(crate) async fn cover_of_lost(&self, id: PaymentId, output: Output) -> Result<Cover, Error> {
+        let (payment_id, owner) = (id.0.to_vec().into(), output.owner.0.to_vec().into());
+        self.ask_about_cover(&CoverRequest { payment_id, owner, amount: output.amount.get() }).await
     }
 
-    /// Whether a restore has covered a coin that may be a refund of this accepted payment, to a payer or to one of the `others`.
-    pub async fn may_have_covered_refund(
-        &self,
-        id: PaymentId,
-        paid: Amount,
-        others: impl IntoIterator<Item = PublicKey>,
-    ) -> Result<bool, Error> {
-        Ok(self.ask_about_cover(id, Vec::from_iter(others), paid.get()).await?.is_covered)
+    /// Whether a restore may have lost a refund of this accepted payment, and covered coins that came from that refund.
+    pub async fn may_have_covered_refund(&self, id: PaymentId) -> Result<bool, Error> {
+        Ok(self.cover_of_accepted(id).await?.may_predate_a_cover)
     }
 
     /// Whether this accepted payment may be older than a restore that may have lost what followed it.
     pub(crate) async fn may_predate_a_loss(&self, id: PaymentId) -> Result<bool, Error> {
-        Ok(self.ask_about_cover(id, Vec::new(), u64::MAX).await?.may_predate_a_loss)
+        Ok(self.cover_of_accepted(id).await?.may_predate_a_loss)
     }
 
-    async fn ask_about_cover(
-        &self,
-        id: PaymentId,
-        owners: Vec<PublicKey>,
-        refund_up_to: u64,
-    ) -> Result<Cover, Error> {
-        let owners = owners.iter().map(|it| it.0.to_vec().into()).collect();
-        let request = &CoverRequest { payment_id: id.0.to_vec().into(), owners, refund_up_to };
+    async fn cover_of_accepted(&self, id: PaymentId) -> Result<Cover, Error> {
+        self.ask_about_cover(&CoverRequest { payment_id: id.0.to_vec().into(), ..Default::default() }).await
+    }
+
+    async fn ask_about_cover(&self, request: &CoverRequest) -> Result<Cover, Error> {
         self.persist(|at| async move { Ok(self.connection(at).await?.cover(request.clone()).await?) }).await
     }
 

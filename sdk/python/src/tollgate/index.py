@@ -174,8 +174,7 @@ class Index:
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
         payee = Output.to(paid.counterparties[0] if to is None else to, amount)
-        sale = {"payment": paid.id, "received": paid.received, "to": to}
-        if until_us and self._get(paid.address, "covered-refund", sale)["is_possible"]:
+        if until_us and self._get(paid.address, "covered-refund", {"payment": paid.id})["is_possible"]:
             raise ValueError("a restore has covered a coin that may be a refund of that payment")
         inputs = list(anchors)
         if (missing := amount - sum(coin.amount for coin in anchors)) > 0:

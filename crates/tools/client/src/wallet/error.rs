@@ -54,6 +54,10 @@ pub enum WalletError {
     )]
     Covered(PaymentId),
     #[error(
+        "a restore has lost payment {0}, and has covered coins that may have come from it; go by its payee's records, and make a plain payment only if the payee has not had the money"
+    )]
+    MaybeCovered(PaymentId),
+    #[error(
         "a restore has covered a coin that may be a refund of that payment; go by your own records, and use `tollgate wallet pay` for a refund that is still owed"
     )]
     MaybeRefunded,
@@ -85,6 +89,10 @@ pub enum WalletError {
         "the invoice was taken with the coin {0}, which a restore has lost; this coin is kept in its place, so do not refund it, and do not deliver again"
     )]
     Replaces(CoinId),
+    #[error(
+        "the invoice was taken with the coin {0}, which a restore has lost, but may have covered; do not deliver again, and refund this coin only if your records show that you have had that money"
+    )]
+    MayReplace(CoinId),
     #[error("refunds have left {left} of that payment, and {due} is due")]
     Refunded { left: u64, due: Amount },
     #[error(

@@ -49,8 +49,10 @@ impl Wallet {
                 None => {}
             }
             for (gone, outputs) in self.ever_sent(request.reference()) {
-                if outputs.contains(&payee) && self.client.is_covered(gone, [payee.owner]).await? {
-                    return Err(WalletError::Covered(gone));
+                if outputs.contains(&payee)
+                    && let Some(refusal) = self.refusal_for_cover(gone, vec![payee]).await?
+                {
+                    return Err(refusal);
                 }
             }
             search.require()?;
@@ -101,17 +103,24 @@ impl Wallet {
                 self.save()?;
             }
             self.search_for_refunds(offer.timestamp_us).await?.require()?;
+            if !offer.is_unspent && self.has_receipt(&offer) {
+                return Err(WalletError::SpentOrMissing);
+            }
             self.refuse_if_refunded(&offer, due).await?;
             self.note_received(offer.coin, None)?;
             self.last_received = Some((offer.coin, None));
             return Ok(());
         };
 
-        let mut lost = None;
-        for Input { coin: first, owner, .. } in Vec::from_iter(self.received_for(invoice)) {
+        let (mut lost, mut may_be_covered) = (None, false);
+        for Input { coin: first, owner, amount } in Vec::from_iter(self.received_for(invoice)) {
             let has_had_money = match self.client.status(first.payment).await? {
                 PaymentState::Accepted => true,
-                state if state.is_gone() => self.client.is_covered(first.payment, [owner]).await?,
+                state if state.is_gone() => {
+                    let cover = self.client.cover_of_lost(first.payment, Output { owner, amount }).await?;
+                    may_be_covered |= cover.may_predate_a_cover;
+                    cover.is_covered
+                }
                 _ => return Err(WalletError::MayReturn(first.payment)),
             };
             if has_had_money {
@@ -129,7 +138,11 @@ impl Wallet {
         let receipt = self.take_invoice(invoice, &offer, due).await?;
         self.note_received(offer.coin, Some(invoice))?;
         if let Some(lost) = lost {
-            return Err(WalletError::Replaces(lost));
+            return Err(if may_be_covered {
+                WalletError::MayReplace(lost)
+            } else {
+                WalletError::Replaces(lost)
+            });
         }
         self.last_received = Some((offer.coin, Some(receipt.ok_or(WalletError::ReceiptMayBeLost)?)));
         Ok(())
@@ -189,10 +202,17 @@ impl Wallet {
 
     /// Such a coin counts as unspent, since the receipts that moved it are of other invoices than its own.
     fn was_only_an_anchor(&self, offer: &Offer) -> bool {
-        let (trail, Some(parent)) = (&self.holdings.trail, &offer.parent) else { return false };
-        let own_key = str::from_utf8(parent.reference()).ok().map(|it| self.key.for_invoice(it).public());
-        trail.is_only_moved(offer.coin.coin)
-            && own_key.is_none_or(|key| trail.sent(&key.to_string()).next().is_none())
+        offer.parent.is_some()
+            && self.holdings.trail.is_only_moved(offer.coin.coin)
+            && !self.has_receipt(offer)
+    }
+
+    /// Whether some copy may have taken the invoice that the offer's reference names.
+    fn has_receipt(&self, offer: &Offer) -> bool {
+        let invoice = offer.parent.as_ref().and_then(|it| str::from_utf8(it.reference()).ok());
+        invoice.map(|it| self.key.for_invoice(it).public().to_string()).is_some_and(|key| {
+            self.holdings.trail.sent(&key).any(|(id, _)| !self.holdings.failed_receipts.contains(id))
+        })
     }
 
     fn was_offered(&self, coin: Input) -> bool {
@@ -216,14 +236,11 @@ impl Wallet {
                 CoinState::Unspent(_) => unspent = Some(coin),
                 CoinState::SpentOrMissing => continue,
                 CoinState::NotFound => return Err(WalletError::NoSuchCoin),
-                CoinState::MaybeLost { for_good } => {
-                    let owners = candidates.iter().map(|it| it.owner);
-                    let is_covered = for_good && self.client.is_covered(id.payment, owners).await?;
-                    return Err(if is_covered {
-                        WalletError::Covered(id.payment)
-                    } else {
-                        WalletError::LostCoin
-                    });
+                CoinState::MaybeLost { for_good: false } => return Err(WalletError::LostCoin),
+                CoinState::MaybeLost { for_good: true } => {
+                    let outputs = candidates.iter().map(|it| Output { owner: it.owner, amount }).collect();
+                    let refusal = self.refusal_for_cover(id.payment, outputs).await?;
+                    return Err(refusal.unwrap_or(WalletError::LostCoin));
                 }
             }
             break;

@@ -337,18 +337,35 @@ impl Wallet {
 
     /// For the payment in doubt, once it is lost for good. If a payee has had the money, it must not be made again.
     async fn refuse_if_covered(&mut self, lost: &Payment) -> Result<(), WalletError> {
-        let payees = BTreeSet::from_iter(lost.outputs().map(|it| it.owner).filter(|it| *it != self.owner()));
-        match self.client.is_covered(lost.id(), payees).await {
-            Ok(false) => Ok(()),
-            Ok(true) => {
+        let outputs = lost.outputs().filter(|it| it.owner != self.owner()).collect();
+        match self.refusal_for_cover(lost.id(), outputs).await {
+            Ok(None) => Ok(()),
+            Ok(Some(refusal)) => {
                 let keys = self.keys();
                 self.holdings.trail.note_if_sent(&keys, lost);
                 self.in_doubt = None;
                 self.save()?;
-                Err(WalletError::Covered(lost.id()))
+                Err(refusal)
             }
             Err(open) => Err(WalletError::InDoubt(lost.id(), Some(open))),
         }
+    }
+
+    /// `None` if no cover can have given the owners of these outputs the money of a payment that is lost for good.
+    async fn refusal_for_cover(
+        &self,
+        lost: PaymentId,
+        outputs: Vec<Output>,
+    ) -> Result<Option<WalletError>, Error> {
+        let mut refusal = None;
+        for output in outputs {
+            match self.client.cover_of_lost(lost, output).await? {
+                cover if cover.is_covered => return Ok(Some(WalletError::Covered(lost))),
+                cover if cover.may_predate_a_cover => refusal = Some(WalletError::MaybeCovered(lost)),
+                _ => break,
+            }
+        }
+        Ok(refusal)
     }
 
     /// In memory only: see [`Wallet::acknowledge`].

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_payment::{Address, Amount, Output, Payment, PaymentId, PublicKey};
+use tollgate_payment::{Address, Amount, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
 use super::trail::FirstCoin;
@@ -38,7 +38,7 @@ impl Wallet {
             let left = self.left_of(id, paid).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };
-            self.rule_out_covered_refunds(id, paid, Some(owner)).await?;
+            self.rule_out_covered_refunds(id).await?;
             if self.rule_out_lost_payments().await? {
                 continue;
             }
@@ -77,20 +77,12 @@ impl Wallet {
         if left < due.get() {
             return Err(WalletError::Refunded { left, due });
         }
-        self.rule_out_covered_refunds(parent, offer.paid, None).await
+        self.rule_out_covered_refunds(parent).await
     }
 
-    /// The ledger lacks a refund whose coin a restore has covered, and yet its payee has had the money.
-    async fn rule_out_covered_refunds(
-        &self,
-        id: PaymentId,
-        paid: u64,
-        to: Option<PublicKey>,
-    ) -> Result<(), WalletError> {
-        let Some(paid) = Amount::new(paid).filter(|_| self.holdings.epoch > 0) else { return Ok(()) };
-        let known = self.ever_sent(&refund_reference(id)).into_values().flatten().map(|it| it.owner);
-        let payees = BTreeSet::from_iter(known.filter(|it| *it != self.owner()).chain(to));
-        match self.client.may_have_covered_refund(id, paid, payees).await? {
+    /// The ledger lacks a refund whose money a restore has covered, and yet its payee has had that.
+    async fn rule_out_covered_refunds(&self, id: PaymentId) -> Result<(), WalletError> {
+        match self.holdings.epoch > 0 && self.client.may_have_covered_refund(id).await? {
             true => Err(WalletError::MaybeRefunded),
             false => Ok(()),
         }

@@ -191,3 +191,16 @@ async fn no_copy_pays_a_request_while_a_lost_payment_of_it_can_return() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_node_that_lacks_the_call_does_not_rule_out_a_cover() {
+    let (old, listener) = listen().await;
+    let incoming = tonic::transport::server::TcpIncoming::from(listener);
+    let without_calls = tonic::transport::Server::builder().add_routes(tonic::service::Routes::default());
+    tokio::spawn(without_calls.serve_with_incoming(incoming));
+    let (id, new) = (mint(0, vec![output(key(1).public(), 1)]).id(), StubCluster::default().healthy().await);
+
+    let alone = client(std::slice::from_ref(&old)).with_deadline(PATIENCE).may_have_covered_refund(id).await;
+    assert!(matches!(alone, Err(Error::Unavailable(_))), "{alone:?}");
+    assert_eq!(client(&[old, new]).may_have_covered_refund(id).await, Ok(false));
+}

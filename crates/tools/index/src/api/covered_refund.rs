@@ -2,7 +2,7 @@
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Address, Amount, PaymentId};
+use tollgate_payment::PaymentId;
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::{Caller, cluster_failed};
@@ -16,12 +16,6 @@ pub(super) struct CoveredRefundQuery {
     /// The ID of an accepted payment to the owner.
     #[param(value_type = String)]
     payment: PaymentId,
-    /// What the owner received by it.
-    #[param(value_type = String)]
-    received: Amount,
-    /// An address besides the payers', to which a refund may have gone.
-    #[param(value_type = Option<String>)]
-    to: Option<Address>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -36,7 +30,6 @@ pub(super) async fn get_covered_refund(
     caller: Caller,
     Query(query): Query<CoveredRefundQuery>,
 ) -> Reply<CoveredRefund> {
-    let others = query.to.map(|it| it.0);
-    let answer = caller.api.client.may_have_covered_refund(query.payment, query.received, others).await;
+    let answer = caller.api.client.may_have_covered_refund(query.payment).await;
     Ok(Json(CoveredRefund { is_possible: answer.map_err(cluster_failed)? }))
 }

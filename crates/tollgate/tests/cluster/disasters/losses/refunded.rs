@@ -1,16 +1,18 @@
 //! The lost parents are a refund and the payment of a request. Their payees have spent them, and the restore covers that.
+//! Another refund and another request are lost too, whose money has reached a covered coin through a second lost payment.
 
 use std::collections::BTreeSet;
 
 use tollgate_client::index::refund_reference;
-use tollgate_payment::{Address, PaymentId};
+use tollgate_payment::{Address, Amount, Output, PaymentId};
 
 use super::*;
 use crate::commands::tollgate;
 use crate::index::{index_on, sqlite};
-use crate::wallet::WalletCli;
+use crate::support::new_key;
+use crate::wallet::{WalletCli, issue};
 
-const WALLETS: [&str; 5] = ["shop", "shop-backup", "bob", "bob-backup", "bob-in-doubt"];
+const WALLETS: [&str; 6] = ["shop", "shop-backup", "stall", "bob", "bob-backup", "bob-in-doubt"];
 const SOON: &str = "--expire-after 20";
 
 /// The backups have seen neither lost payment.
@@ -23,14 +25,20 @@ struct Scene {
     /// Bob's, for 70.
     request: String,
     paid: PaymentId,
+    /// A refunded sale, and a request of the stall that Bob has paid, whose payees have passed the money on.
+    passed_on: (PaymentId, String),
 }
 
 impl Scene {
     async fn play() -> Self {
-        let mut old = TestCluster::start_as(spec(1)).await;
+        Self::play_as(|| spec(1)).await
+    }
+
+    async fn play_as(spec: impl Fn() -> Spec) -> Self {
+        let mut old = TestCluster::start_as(spec()).await;
         let (shards, stores) = (old.shards().await, old.local.archive_dirs());
-        let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
-        let [shops_key, bobs_key] = [&shop, &bob].map(|it| (it.run("new"), it.key()).1);
+        let [shop, bob, stall] = ["shop", "bob", "stall"].map(|name| WalletCli { cluster: &old, name });
+        let [shops_key, bobs_key, stalls_key] = [&shop, &bob, &stall].map(|it| (it.run("new"), it.key()).1);
         let soon = |shard, draft: Draft| {
             with_home(&shards[shard], draft.expiring(Expiry::after(Duration::from_secs(20))))
         };
@@ -42,8 +50,10 @@ impl Scene {
         // The shop's receipts spend its oldest coin first, so they are on that coin's shard.
         mint(1, vec![to(&shops_key, 5)]).await;
         let sale = mint(0, vec![to(&shops_key, 250)]).await;
+        let other_sale = mint(0, vec![to(&shops_key, 30)]).await;
         let savings = mint(0, vec![to(&bobs_key, 70); 3]).await;
         let request = shop.address("address --invoice a --due 70");
+        let other_request = stall.address("address --invoice b --due 70");
         shop.copy("shop-backup", "");
         bob.copy("bob-backup", "");
         wait_until_archived(&stores).await;
@@ -58,6 +68,18 @@ impl Scene {
         };
         let refund = pay(sale.spend(0), &shops_key, to(&old.alice, 250), refund_reference(sale.id())).await;
         old.accept_all(&[old.sign(&soon(1, old.draft(&[refund.payment().spend(0)])))]).await;
+        let friend = new_key();
+        let reference = refund_reference(other_sale.id());
+        let other_refund = pay(other_sale.spend(0), &shops_key, to(&friend, 30), reference).await;
+        let onward = pay(other_refund.payment().spend(0), &friend, to(&old.alice, 30), String::new()).await;
+        let other_paid = pay(savings.spend(1), &bobs_key, to(&stalls_key, 70), "b".into()).await;
+        // The stall has no other coin, so its receipt and its payment are on the shard that loses them.
+        stall.run(&format!("receive {}:0 70 --invoice b {SOON}", other_paid.id()));
+        let supplies = stall.run(&format!("pay {} 70 {SOON}", Address(old.alice.public())));
+        let (supplies, Output { owner, amount }): (PaymentId, _) =
+            (supplies["id"].as_str().unwrap().parse().unwrap(), to(&old.alice, 70));
+        let coins = [onward.payment().spend(0), Input { coin: supplies.coin(0), owner, amount }];
+        old.accept_all(&[old.sign(&soon(1, old.draft(&coins)))]).await;
         let paid = pay(savings.spend(0), &bobs_key, to(&shops_key, 70), "a".into()).await;
         shop.run(&format!("receive {}:0 70 --invoice a {SOON}", paid.id()));
         let record = serde_json::json!({ "coins": [], "in_doubt": hex::encode(paid.bytes()) });
@@ -73,14 +95,22 @@ impl Scene {
         }
 
         let plan = Plan::make(old.local.dir(), "--retire --cover");
-        assert_eq!(plan.json["lost_parents"], serde_json::json!(BTreeSet::from([refund.id(), paid.id()])));
-        let founded = plan.found(spec(1), &["--issuer-key", old.local.issuer_path().to_str().unwrap()]);
+        let lost_parents = BTreeSet::from([refund.id(), paid.id(), onward.id(), supplies]);
+        assert_eq!(plan.json["lost_parents"], serde_json::json!(lost_parents));
+        let founded = plan.found(spec(), &["--issuer-key", old.local.issuer_path().to_str().unwrap()]);
         let new = start(founded.unwrap(), &old.issuer, &old.alice).await;
         for name in WALLETS {
             fs::rename(old.local.dir().join(name), new.local.dir().join(name)).unwrap();
         }
         assert!(tollgate(&new, "configure max_lifetime_s=20").output().unwrap().status.success());
-        Self { _old: old, new, sale: sale.id(), request, paid: paid.id() }
+        Self {
+            _old: old,
+            new,
+            sale: sale.id(),
+            request,
+            paid: paid.id(),
+            passed_on: (other_sale.id(), other_request),
+        }
     }
 
     /// What the command says once no lost payment can return, or `None` if it succeeds.
@@ -105,7 +135,7 @@ fn segments(store: &Path) -> BTreeSet<std::ffi::OsString> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refund_whose_coin_was_covered_is_not_made_again() {
-    let scene @ Scene { new, sale, .. } = &Scene::play().await;
+    let scene @ Scene { new, sale, paid, .. } = &Scene::play().await;
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: new, name }.key().public());
     let [to_alice, to_bob] = [new.alice.public(), bob].map(Address);
     let why = "may be a refund of that payment";
@@ -115,10 +145,53 @@ async fn a_refund_whose_coin_was_covered_is_not_made_again() {
     scene.assert_refuses("shop", &format!("receive {sale}:0 250"), why).await;
 
     let index = index_on(new, 0, &sqlite(new, "index"), &[]);
-    for (payee, is_possible) in [(to_alice, true), (to_bob, false)] {
-        let question = format!("covered-refund?payment={sale}&received=250&to={payee}");
+    let later = eventually("an ID that cannot be lost", async || {
+        let draft = Draft::mint(0, vec![Output { owner: shop, amount: Amount::new(9).unwrap() }]);
+        let mint = new.sign(&draft.expiring(Expiry::after(Duration::from_secs(20))));
+        (new.via(0).status(mint.id()).await.unwrap() == PaymentState::NotFound).then_some(mint)
+    })
+    .await;
+    new.via(0).submit(&later).await.unwrap();
+    let unknown = PaymentId([7; 32]).with_expiry(later.id().expiry());
+    for (payment, is_possible) in [(*sale, true), (*paid, true), (later.id(), false), (unknown, false)] {
+        let question = format!("covered-refund?payment={payment}");
         assert_eq!(index.api.get(shop, &question).await.unwrap()["is_possible"], is_possible);
     }
+    assert_eq!(scene.refusal("shop", &format!("refund {} --to {to_alice}", later.id())).await, None);
+}
+
+#[tokio::test]
+async fn a_shops_token_cannot_tell_which_stranger_has_a_covered_coin() {
+    let scene @ Scene { new, sale, request, .. } = &Scene::play_as(|| Spec { secure: true, ..spec(1) }).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: new, name }.key().public());
+    let [shops, bobs] = [("shop", shop), ("bob", bob)]
+        .map(|(name, owner)| issue(new, &format!("{name} --scope pay,feed --owner {}", Address(owner))));
+    // Alice has covered coins, and Bob has none.
+    for to in [new.alice.public(), bob].map(Address) {
+        let refund = format!("refund {sale} --to {to} {shops}");
+        scene.assert_refuses("shop-backup", &refund, "may be a refund of that payment").await;
+    }
+    scene.assert_refuses("bob", &format!("pay {request} {bobs}"), "its payee has had the money").await;
+}
+
+#[tokio::test]
+async fn a_payment_whose_money_was_passed_on_to_a_covered_coin_is_not_made_again() {
+    let scene @ Scene { new, passed_on: (sale, request), .. } = &Scene::play().await;
+    let [stall, bob] = ["stall", "bob"].map(|name| WalletCli { cluster: new, name });
+    let refund =
+        scene.refusal("shop-backup", &format!("refund {sale} --to {}", bob.address("address"))).await;
+    let payment = scene.refusal("bob", &format!("pay {request}")).await;
+    let second = bob.run(&format!("pay {} 70 --reference b {SOON}", stall.address("address")));
+    let receive = format!("receive {}:0 70 --invoice b", second["id"].as_str().unwrap());
+    let history = stall.run("history")["history"].as_array().unwrap().clone();
+    let covers = Vec::from_iter(history.iter().filter_map(|it| it["cover"].as_str()));
+    let said = [refund, payment, scene.refusal("stall", &receive).await];
+    let reasons = ["may be a refund of that payment", "may have come from it", "may have covered"];
+    let is_right = |(said, why): (&Option<String>, &str)| said.as_ref().is_some_and(|it| it.contains(why));
+    assert!(
+        said.iter().zip(reasons).all(is_right) && covers == ["possible", "covered"],
+        "{said:?} {covers:?}"
+    );
 }
 
 #[tokio::test]
