@@ -7,7 +7,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | fault | more |
 | --- | --- |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
-| A store that hangs only at the witnesses may use up their 64 looks for probes, after which they cannot expose clones. | [entry](open-bugs/clones-of-every-store.md) |
 | A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 
 ## Security

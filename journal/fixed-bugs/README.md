@@ -135,6 +135,7 @@
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](hung-mount.md)
+- [One store that hung kept a witness from looking in the other](hung-store-blinds-a-witness.md)
 - [After `restore --cover`, an import minted the covered rows again](import-after-a-cover.md)
 - [After a restore, two versions of a file could both be minted](import-beside-a-lost-mint.md)
 - [`import` guessed at files that can be read in two ways](import-guesses-columns.md)

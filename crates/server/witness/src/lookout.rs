@@ -18,6 +18,7 @@ use crate::operator::exchange;
 use crate::wire::{Reply, Request};
 use crate::{ClusterId, StoreOpener};
 
+/// In each store, so that one which hangs takes none from the others.
 const LOOKS_AT_ONCE: usize = 64;
 /// For the dial and the reply, besides the look itself.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -56,17 +57,15 @@ impl ProbeSearch {
 
 pub(crate) struct Lookout {
     cluster: ClusterId,
-    stores: Vec<(StoreOpener, OnceCell<Archive>)>,
-    looks: Semaphore,
+    stores: Vec<(StoreOpener, OnceCell<Archive>, Semaphore)>,
     /// That of the copies, since no store may hold up the thread of the marks.
     runtime: tokio::runtime::Handle,
 }
 
 impl Lookout {
     pub fn new(cluster: ClusterId, stores: &[StoreOpener]) -> Arc<Self> {
-        let stores = stores.iter().map(|store| (store.clone(), OnceCell::new())).collect();
-        let (looks, runtime) = (Semaphore::new(LOOKS_AT_ONCE), tokio::runtime::Handle::current());
-        Arc::new(Self { cluster, stores, looks, runtime })
+        let stores = stores.iter().map(|it| (it.clone(), OnceCell::new(), Semaphore::new(LOOKS_AT_ONCE)));
+        Arc::new(Self { cluster, stores: stores.collect(), runtime: tokio::runtime::Handle::current() })
     }
 
     pub fn answer(self: &Arc<Self>, channel: Arc<Channel>, search: ProbeSearch) {
@@ -82,11 +81,11 @@ impl Lookout {
 
     /// A store that fails or hangs has no say. A node that shares both is still seen in the other.
     async fn look(&self, search: ProbeSearch, verdict: watch::Sender<Option<bool>>) {
-        let (Ok(_permit), count) = (self.looks.try_acquire(), self.stores.len()) else { return };
+        let count = self.stores.len();
         let mut unasked = (0..count).map(|step| (search.store as usize + step) % count);
         let mut looks = FuturesUnordered::new();
         loop {
-            looks.extend(unasked.next().map(|number| self.has(number, search.probe)));
+            looks.extend(unasked.next().map(|number| self.has(number, search)));
             let next = match unasked.len() {
                 0 => Ok(looks.next().await),
                 _ => timeout(search.patience() / 2, looks.next()).await,
@@ -100,17 +99,59 @@ impl Lookout {
         }
     }
 
-    async fn has(&self, number: usize, probe: Probe) -> anyhow::Result<bool> {
-        let ((opener, opened), ClusterId { ledger, epoch }) = (&self.stores[number], self.cluster);
+    async fn has(&self, number: usize, search: ProbeSearch) -> anyhow::Result<bool> {
+        let ((opener, opened, looks), ClusterId { ledger, epoch }) = (&self.stores[number], self.cluster);
+        let _permit = timeout(search.patience(), looks.acquire()).await??;
         let open = opener.open.clone();
         let opening = opened.get_or_try_init(|| async move {
             let store = spawn_blocking(move || open()).await??;
             anyhow::Ok(Archive::open(store, ledger, epoch, ArchiveLimits::default()).await?)
         });
         let archive = opening.await?;
-        match archive.check_probe(probe).await {
+        match archive.check_probe(search.probe).await {
             Err(Error::NotShared { .. }) => Ok(archive.check_present().await.map(|()| false)?),
             seen => Ok(seen.map(|()| true)?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tollgate_archive::{ArchiveManifest, Store, names};
+    use tollgate_payment::LedgerId;
+    use tollgate_topology::{IdRange, NodeId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn looks_that_hang_in_one_store_leave_the_other_its_say() {
+        let (folder, ledger) = (tempfile::tempdir().unwrap(), LedgerId([7; 16]));
+        let store = Store::directory(folder.path()).unwrap();
+        Archive::create(&store, ArchiveManifest { ledger, period_seconds: 1 }, &[IdRange::ALL])
+            .await
+            .unwrap();
+        let archive = Archive::open(store.clone(), ledger, 0, ArchiveLimits::default()).await.unwrap();
+        let probe = archive.leave_probe(NodeId(1), 0).await.unwrap();
+        std::fs::remove_dir_all(folder.path().join(names::PROBES)).unwrap();
+        let (_mount, hang) = std::sync::mpsc::channel::<Store>();
+        let hang = parking_lot::Mutex::new(hang);
+        let hung = move || hang.lock().recv().map_err(|_| Error::Busy);
+        let stores = [
+            StoreOpener { location: "hung".into(), open: Arc::new(hung) },
+            StoreOpener { location: "sound".into(), open: Arc::new(move || Ok(store.clone())) },
+        ];
+        let lookout = Lookout::new(ClusterId { ledger, epoch: 0 }, &stores);
+        let search = |store| ProbeSearch { probe, store, patience_ms: 60_000 };
+        let look = |_| Box::pin(lookout.look(search(0), watch::channel(None).0));
+        let mut hanging = Vec::from_iter((0..LOOKS_AT_ONCE).map(look));
+        assert!(hanging.iter_mut().all(|it| it.now_or_never().is_none()));
+
+        let (verdict, mut so_far) = watch::channel(None);
+        tokio::select! {
+            () = lookout.look(search(1), verdict) => {}
+            _ = so_far.changed() => {}
+        }
+        assert_eq!(*so_far.borrow(), Some(false));
     }
 }
