@@ -1,5 +1,7 @@
 //! A witness that has read no store, and so has yet to learn which nodes are removed.
 
+use tollgate_known_bug::known_bug;
+
 use super::*;
 
 /// Its only store is not mounted.
@@ -86,4 +88,25 @@ async fn a_removed_node_cannot_shut_out_the_last_release() {
     let node = node_named(&site, "removed");
     until(async || node.client.require_format(ID, format).await.is_ok()).await;
     assert!(std::fs::read(site.marks_file()).unwrap() == before, "it has rewritten its marks");
+}
+
+/// Nodes send a spare no marks.
+#[tokio::test]
+async fn sound_nodes_can_raise_the_format_of_a_spare() {
+    let (mut site, format) = (unaware_site().await, tollgate_topology::FORMAT);
+    create_disk(&site.data_dir(), CLUSTER, "w", FIRST_DISK.0, format - 1).unwrap();
+    site.is_unaware = true;
+    let (before, _witness) = (std::fs::read(site.marks_file()).unwrap(), site.start().await);
+    let nodes = ["a", "b", "c"].map(|name| node_named(&site, name));
+    let raise = async || {
+        for node in &nodes {
+            until(async || node.client.require_format(ID, format).await.is_ok()).await;
+        }
+        std::fs::read(site.marks_file()).unwrap() != before
+    };
+    let is_raised = raise().await;
+    known_bug("spare-witness-stalls-a-raise", "old format", || assert!(is_raised, "it keeps the old format"));
+
+    let _others = tell_of_the_removal(&site).await;
+    until(raise).await;
 }
