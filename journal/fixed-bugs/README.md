@@ -322,6 +322,7 @@
 - [After a process had restarted while every store was down, its shards answered nothing](restart-in-an-outage.md)
 - [With five replicas and one down, restarts stalled a shard](restart-stall-of-five.md)
 - [A restart stalls a shard of three replicas while one is down](restart-stall.md)
+- [A node that had run was taken for a founder, and did not start without the archive](restart-taken-for-a-founding.md)
 - [A restart was allowed while a store was down, although it would stop shards](restartable-in-an-outage.md)
 - [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
 - [After two voters have restarted together while every store is down, a shard answers nothing](restarts-together-in-an-outage.md)

@@ -115,7 +115,8 @@ impl<'a> Parts<'a> {
             member;
         let (incarnation, ledger) = (Incarnation(rand::random()), genesis.ledger.id);
         upkeep::trust(&identity, &view);
-        let is_founding = view.version == 0;
+        // A node can vote and pay before it has saved a newer view.
+        let is_founding = view.version == 0 && !storage.has_replicas();
         let (view, lanes) = (SharedView::new(view), Lanes::new(threads.lanes));
 
         let locations = if genesis.discards_payments { Vec::new() } else { config.required_archive()? };

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_admin::AlarmKind;
 use tollgate_archive::names;
+use tollgate_local::{LocalCluster, Spec};
 
 use crate::archive::{copy, spec};
 use crate::backups::two_hosts;
@@ -37,6 +38,27 @@ async fn nodes_that_restart_together_go_on_while_every_store_is_down() {
     cluster.local.start().await.unwrap();
     cluster.assert_spent(&coins[..12]).await;
     cluster.assert_spendable(&coins[12..]).await;
+}
+
+/// The power is cut just after the first payments, before a node has saved a view or which stores it uses.
+#[tokio::test]
+async fn a_node_that_has_run_is_not_taken_for_a_founder_in_an_outage() {
+    let spec =
+        Spec { binary: env!("CARGO_BIN_EXE_tollgate").into(), cores_per_node: Some(2), ..Spec::new(3) };
+    let local = LocalCluster::temporary(spec).unwrap();
+    let data_dir = local.node(2).data_dir();
+    let first_view = std::fs::read(data_dir.join("view")).unwrap();
+    let mut cluster = TestCluster::start_formed(local).await;
+    let coins = cluster.coins(12).await;
+    eventually("the note of its stores", async || data_dir.join("archive-checked").exists().then_some(()))
+        .await;
+    cluster.local.kill_all();
+    std::fs::write(data_dir.join("view"), first_view).unwrap();
+    std::fs::remove_file(data_dir.join("archive-checked")).unwrap();
+
+    cluster.swap_stores_with_empty_ones();
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&coins).await;
 }
 
 /// A witness that restarts then cannot read its copies, so the restart of a second one would stop payments.

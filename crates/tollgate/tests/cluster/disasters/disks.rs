@@ -11,7 +11,19 @@ use crate::support::{new_key, to, with_home};
 
 pub async fn unarchived(nodes: usize) -> TestCluster {
     let settings = vec![("archive_interval_s".into(), "600".into())];
-    TestCluster::start_as(Spec { settings, ..spec(nodes) }).await
+    let cluster = TestCluster::start_as(Spec { settings, ..spec(nodes) }).await;
+    wait_for_first_uploads(&cluster).await;
+    cluster
+}
+
+/// A shard's first upload is due at once, whatever the interval. It would take any payment that came before it.
+async fn wait_for_first_uploads(cluster: &TestCluster) {
+    for shard in cluster.shards().await {
+        let mark = tollgate_archive::names::idle_mark(0, shard.range.first);
+        let is_stored =
+            async || cluster.local.archive_dirs().iter().all(|it| it.join(&mark).exists()).then_some(());
+        eventually("the first upload", is_stored).await;
+    }
 }
 
 /// Salvages `data_dir` for the cluster in `folder`. Returns what it printed, or its error.
@@ -236,6 +248,7 @@ async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard
     let settings = [("archive_interval_s", "600"), ("checkpoint_after", "64KiB")];
     let settings = settings.map(|(key, value)| (key.into(), value.into())).into();
     let mut old = TestCluster::start_as(Spec { settings, ..spec(1) }).await;
+    wait_for_first_uploads(&old).await;
     let (shards, disk) = (old.shards().await, old.local.node(0).data_dir());
     let mint = |number: usize| {
         let mut outputs = vec![to(&old.alice, 1); 256];
