@@ -14,7 +14,8 @@ use crate::{Archive, Result};
 
 /// Once a store has answered, the others get this much longer.
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
-/// The same for a listing, which an emptied store ends far sooner than a full one. A client's try lasts 4 s.
+/// An emptied store ends a listing far sooner than a full one, so each gets at least this long from the start of the call.
+/// A client's try lasts 4 s.
 const SLOW_LISTINGS_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Answers<T> {
@@ -78,13 +79,13 @@ async fn gather<T>(
             (number, answer)
         })
     });
-    let mut ends = FuturesUnordered::from_iter(numbered);
+    let (began, mut ends) = (Instant::now(), FuturesUnordered::from_iter(numbered));
     while each.is_empty() {
         let (number, answer) = ends.next().await?;
         awaited.remove(&number);
         each.extend(answer);
     }
-    let (deadline, mut turns) = (Instant::now() + within, Vec::new());
+    let (deadline, mut turns) = ((began + within).max(Instant::now() + STRAGGLERS_WITHIN), Vec::new());
     awaited.retain(|_, it| !it.was_late.load(Relaxed) || it.turn.try_lock().map(|it| turns.push(it)).is_ok());
     while !awaited.is_empty()
         && let Ok(Some((number, answer))) = timeout_at(deadline, ends.next()).await
@@ -118,5 +119,16 @@ mod tests {
         assert_eq!(outcomes, [(false, true), (false, true), (true, true)]);
         assert_eq!(call(500).await, (false, false));
         assert_eq!(join_all([500; 3].map(call)).await, [(false, false); 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_listing_is_heard_within_a_clients_try_beside_a_store_that_hangs_or_is_empty() {
+        for (times_ms, heard) in [([1_200, 60_000], 1), ([2_800, 60_000], 1), ([1, 2_800], 2)] {
+            let (stores, began) = ([Lateness::default(), Lateness::default()], Instant::now());
+            let pages = times_ms.map(|ms| sleep(Duration::from_millis(ms)).map(Some));
+            let answers = gather(stores.iter().zip(pages).collect(), SLOW_LISTINGS_WITHIN).await.unwrap();
+            assert_eq!(answers.each.len(), heard);
+            assert!(began.elapsed() < Duration::from_secs(4), "{times_ms:?}");
+        }
     }
 }
