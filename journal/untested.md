@@ -8,6 +8,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | --- | --- |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
+| After a start from a backup and a restore, a reader keeps lost payments if it went on to the backup's own, and stopped exactly at a payment in every shard. | [entry](fixed-bugs/reader-keeps-what-a-backup-lacked.md) |
 
 ## Security
 

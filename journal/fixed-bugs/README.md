@@ -279,6 +279,7 @@
 - [Amid a handover, a read-back blamed a sound archive](read-back-amid-a-handover.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
 - [A reverted leader could confirm a read by old replies](read-token-repeats.md)
+- [After a start from a backup and a restore, the index kept lost payments](reader-keeps-what-a-backup-lacked.md)
 - [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
 - [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
 - [`node rebuild` could not use a survivor that had stored its own removal](rebuild-after-a-stored-removal.md)
@@ -388,6 +389,7 @@
 - [One slow clock made every payment of a Go or TypeScript client expire](slow-clock-expires-every-payment.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
 - [A silent database stalled the owners of the others](slow-database-stalled-the-others.md)
+- [Beside a store that hung, a slow listing never brought webhooks back](slow-listing-beside-a-hung-store.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
 - [One slow store stopped all archiving](slow-store-stops-archiving.md)
 - [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::{Semaphore, mpsc};
-use tollgate_archive::{Archive, Epoch, EpochCut};
+use tollgate_archive::{Archive, Epoch};
 use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedRequest};
 use tollgate_topology::ClientId;
 
+use super::kept::check_kept;
 use super::pace::READS_AT_ONCE;
 use super::shared::Feed;
 use super::stream::{ServedFeedCall, StreamReader};
@@ -48,9 +49,6 @@ async fn serve(
     loop {
         let next_epoch = next_epoch(feed, &cursor)?;
         let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
-        if let Some(cut) = cut {
-            check_kept(feed, &cursor, cut).await?;
-        }
         let call = ServedFeedCall {
             feed,
             client,
@@ -61,6 +59,7 @@ async fn serve(
             may_skip_archived: request.may_skip_archived,
             reads: Semaphore::new(READS_AT_ONCE),
         };
+        check_kept(&call, &cursor).await?;
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();
@@ -84,20 +83,6 @@ async fn serve(
         cursor.apply(&batch)?;
         _ = sender.send(Ok(batch)).await;
     }
-}
-
-/// A reader that is refused goes on from the time that the refusal names. A cluster that was started from a backup may have
-/// given it watermarks above payments that the cut keeps, so then it must read everything again.
-async fn check_kept(feed: &Feed, cursor: &FeedCursor, cut: &EpochCut) -> Result<(), FeedError> {
-    let refusal = cursor.places().find_map(|place| Some((place.epoch, place.check_kept(cut).err()?)));
-    let Some((epoch, refusal)) = refusal else { return Ok(()) };
-    Err(match feed.archiver.archive.stores.went_back(epoch).await {
-        Ok(false) => refusal,
-        Ok(true) => FeedError::RolledBack(format!(
-            "epoch {epoch} was started from a backup, so go on as if it was cut at timestamp 0"
-        )),
-        Err(error) => FeedError::Unavailable(error.to_string()),
-    })
 }
 
 /// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.

@@ -5,6 +5,7 @@
 //! and is then served from the archive.
 
 mod call;
+mod kept;
 mod pace;
 mod sessions;
 mod shared;

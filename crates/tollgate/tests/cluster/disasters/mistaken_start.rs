@@ -118,7 +118,54 @@ async fn the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after
         assert_exactly(&read.unwrap(), payments.iter().map(|it| it.id));
     }
     // A live reader may have been given those watermarks, so the true cut is too late for it.
-    let refusal = read_to_now(&mut new.reader(live.cursor().clone())).await;
+    assert_sent_to_the_start(&new, live.cursor()).await;
+}
+
+/// The backup's watermarks put the cut after all that the reader has. In the second round it has a payment of its own in the
+/// place of the lost one.
+#[tokio::test]
+async fn a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_is_later() {
+    for own_payments in 0..2 {
+        let mut old = TestCluster::start_as(spec(1)).await;
+        let (shards, stores) = (old.shards().await, old.local.archive_dirs());
+        let mut kept = vec![old.coin_on(&shards[0], &old.alice).await.coin.payment];
+        wait_until_archived(&stores).await;
+        let mut misled = old.reader(FeedCursor::default());
+        read_to_now(&mut misled).await.unwrap();
+        old.back_up().await;
+        old.swap_streams_with_files();
+        old.coin_on(&shards[0], &old.alice).await;
+        while misled.next().await.unwrap().is_empty() {}
+        old.local.cut_power();
+        old.swap_streams_with_files();
+
+        old.put_back_old_marks();
+        old.swap_disks(&[0], &ALL);
+        old.local.wait_until_ready().await.unwrap();
+        for _ in 0..own_payments {
+            kept.push(old.coin_on(&shards[0], &old.alice).await.coin.payment);
+        }
+        wait_until_archived(&stores).await;
+        old.local.kill_all();
+        stores.iter().for_each(|store| std::fs::write(store.join(names::went_back(0)), "").unwrap());
+        let new = going_back::restore(&mut old).await;
+        assert_sent_to_the_start(&new, misled.cursor()).await;
+
+        // A reader that began after the restore can go on from wherever it has come to.
+        let (mut cursor, mut read) = (FeedCursor::default(), Vec::new());
+        while cursor.epoch() != Some(1) {
+            let mut reader = new.reader(cursor.clone());
+            while *reader.cursor() == cursor {
+                read.extend(reader.next().await.unwrap().iter().map(|it| (it.id, it.timestamp)));
+            }
+            cursor = reader.cursor().clone();
+        }
+        assert_exactly(&read, kept);
+    }
+}
+
+async fn assert_sent_to_the_start(cluster: &TestCluster, cursor: &FeedCursor) {
+    let refusal = read_to_now(&mut cluster.reader(cursor.clone())).await;
     let is_sent_to_the_start =
         matches!(&refusal, Err(FeedError::RolledBack(why)) if why.ends_with("was cut at timestamp 0"));
     assert!(is_sent_to_the_start, "{refusal:?}");
