@@ -59,6 +59,7 @@
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A segment that was damaged in the one store that it had reached stopped its shard's uploads](damage-cuts-an-upload-short.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
+- [A damaged `watermark` of an earlier epoch kept a restored cluster from starting](damaged-mark-of-an-ended-epoch.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
 - [If the index's machine died amid a `COPY`, no index could use that database](dead-index-holds-locks.md)
 - [A dead receiver with thousands of webhooks delayed other merchants](dead-receiver-with-many-webhooks.md)

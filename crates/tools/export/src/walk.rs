@@ -4,7 +4,7 @@
 //! have uploaded those since. Timestamps still ascend within a stream, so in such an epoch the next segment caps each watermark.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tollgate_archive::{Error as ArchiveError, IdleMark, SegmentHeader, names};
+use tollgate_archive::{Error as ArchiveError, IdleMark, SegmentHeader, StreamCursor, names};
 
 use crate::manifest::{Frontier, Place};
 use crate::stores::Stores;
@@ -28,7 +28,14 @@ pub(crate) struct Walk<'a> {
 impl<'a> Walk<'a> {
     pub async fn begin(stores: &'a Stores, frontier: &'a Frontier, place: Place) -> Result<Self> {
         let cursor = place.cursor;
-        let marks = stores.on_each(|archive| archive.idle_mark_in(cursor.epoch, cursor.shard())).await?;
+        let has_known_end = stores.cut_reached_at(&StreamCursor { position: u64::MAX, ..cursor }).is_some();
+        let marks = match stores.on_each(|archive| archive.idle_mark_in(cursor.epoch, cursor.shard())).await {
+            // The next epoch says what the mark would.
+            Err(ArchiveError::Damaged { .. } | ArchiveError::OtherLedger { .. }) if has_known_end => {
+                Vec::new()
+            }
+            marks => marks?,
+        };
         let (went_back, counted) =
             (stores.went_back(cursor.epoch).await?, place.watermark.min(frontier.time));
         let mut walk = Self { stores, frontier, marks, went_back, counted, claimed: 0, place };

@@ -192,8 +192,12 @@ impl Model {
 
     /// Begins an epoch as a restore does. The first `carried` payments after the cut are kept.
     pub async fn restore(&mut self, cut: u64, carried: usize) {
+        self.restore_with(cut, carried, None).await;
+    }
+
+    pub async fn restore_with(&mut self, cut: u64, carried: usize, opening: Option<Opening>) {
         let predecessor = Some(Predecessor { epoch: self.epoch, cut: EpochCut::Time(cut), ids_from: 0 });
-        let epoch = Epoch { number: self.epoch + 1, predecessor, ..Epoch::first(halves()) };
+        let epoch = Epoch { number: self.epoch + 1, predecessor, opening, ..Epoch::first(halves()) };
         for archive in self.archives().await {
             archive.begin_epoch(&epoch).await.unwrap();
         }
