@@ -24,6 +24,7 @@
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
+- [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)

@@ -28,7 +28,8 @@ pub async fn answer(archiver: &Arc<Archiver>, client: ClientId, question: CoverQ
     let relevant = [openings.iter().copied().find(|it| !it.cover.is_empty()), last_with_losses(&openings)];
     let [may_predate_a_cover, may_predate_a_loss] =
         relevant.map(|it| it.is_some_and(|opening| may_predate(opening, payment, timestamp_us)));
-    Some(Cover { is_covered: false, may_predate_a_loss, may_predate_a_cover })
+    let predates_a_cover = relevant[0].is_some_and(|opening| timestamp_us <= opening.time);
+    Some(Cover { is_covered: false, may_predate_a_loss, may_predate_a_cover, predates_a_cover })
 }
 
 fn of_lost(openings: &[&Opening], payment: PaymentId, Output { owner, amount }: Output) -> Cover {
@@ -36,6 +37,7 @@ fn of_lost(openings: &[&Opening], payment: PaymentId, Output { owner, amount }: 
     Cover {
         is_covered: openings.iter().any(|it| it.cover.iter().any(is_meant)),
         may_predate_a_loss: false,
+        predates_a_cover: false,
         may_predate_a_cover: openings
             .iter()
             .any(|it| !it.cover.is_empty() && it.losses.may_include(&payment)),

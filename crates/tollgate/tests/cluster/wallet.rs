@@ -10,7 +10,7 @@ use serde_json::Value;
 use tollgate_client::wallet::read_key;
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
-use tollgate_payment::{Address, SecretKey};
+use tollgate_payment::{Address, Draft, SecretKey};
 
 use crate::commands::tollgate;
 use crate::support::TestCluster;
@@ -223,6 +223,18 @@ async fn a_backup_that_has_seen_an_invoices_coin_does_not_receive_it_without_the
     let backup = shop.copy("backup", "");
     shop.run(&format!("receive {coin} --invoice a --deadline 90"));
     backup.refuses(&format!("receive {coin} --deadline 90"), "already spent");
+}
+
+#[tokio::test]
+async fn a_backup_does_not_receive_the_second_coin_of_an_invoices_payment() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let shop = WalletCli::with_1000(&cluster, "shop");
+    let outputs = [100, 150].map(|amount| crate::support::to(&shop.key(), amount)).into();
+    let sale = cluster.sign(&Draft { reference: "a".into(), ..Draft::mint(0, outputs) });
+    cluster.via(0).submit(&sale).await.unwrap();
+    let backup = shop.copy("backup", "");
+    shop.run(&format!("receive {}:0 100 --invoice a --due 250 --deadline 90", sale.id()));
+    backup.refuses(&format!("receive {}:1 150 --deadline 90", sale.id()), "names an invoice that was taken");
 }
 
 #[tokio::test]

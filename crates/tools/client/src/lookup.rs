@@ -69,6 +69,11 @@ impl Client {
         Ok(self.cover_of_accepted(id).await?.may_predate_a_cover)
     }
 
+    /// Whether the ledger had this accepted payment before a restore that has covered coins.
+    pub(crate) async fn predates_a_cover(&self, id: PaymentId) -> Result<bool, Error> {
+        Ok(self.cover_of_accepted(id).await?.predates_a_cover)
+    }
+
     /// Whether this accepted payment may be older than a restore that may have lost what followed it.
     pub(crate) async fn may_predate_a_loss(&self, id: PaymentId) -> Result<bool, Error> {
         Ok(self.cover_of_accepted(id).await?.may_predate_a_loss)

@@ -1,12 +1,13 @@
-//! Nothing is archived for long, so every spool grows.
+//! The bound on the memory of a lane's spools.
 
 use std::time::Duration;
 
+use tollgate_known_bug::known_bug;
 use tollgate_ledger::SpoolLimits;
 use tollgate_topology::GroupId;
 
 use super::Attack;
-use super::script::AttackScript;
+use super::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::world::World;
 
@@ -52,4 +53,37 @@ fn the_spools_of_a_lane_share_its_memory() {
     script.world.crash(server);
     script.world.start(server);
     expect_within_bound(&script);
+}
+
+/// The pages on a node's disk, or on their way there, just after a start. All its payments are archived.
+fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
+    let mut world = World::new(0, |rng| {
+        let mut mix = Mix { zones: 3, ..Attack::SlowRivals.mix(rng) };
+        mix.tuning.ledger.spool = SpoolLimits { page_bytes: PAGE_BYTES, memory_bytes: LANE_BYTES };
+        mix.tuning.ledger.upload.interval = Duration::from_millis(200);
+        (mix.tuning.replica.min_checkpoint_log_bytes, mix.tuning.replica.max_horizon_lag_s) =
+            (1 << 30, u32::MAX);
+        mix.tuning.spools_bytes = spools_bytes;
+        mix
+    });
+    let mut script = AttackScript::set(&mut world);
+    let [node, ..] = script.members::<3>();
+    for _ in 0..10 {
+        script.pay_on(SHARD, node);
+        script.wait(Duration::from_secs(1));
+    }
+    let server = script.server(node);
+    script.world.crash(server);
+    script.world.start(server);
+    let drive = script.world.servers[server].drive.borrow();
+    (0..10).filter_map(|number| drive.page(SHARD, number)).count()
+}
+
+#[test]
+fn a_start_writes_no_page_that_is_archived() {
+    assert_eq!(pages_after_a_start(None), 0);
+    let pages = pages_after_a_start(Some(LANE_BYTES));
+    known_bug("replay-spills-archived-pages", "archived pages", || {
+        assert!(pages == 0, "it wrote {pages} archived pages")
+    });
 }

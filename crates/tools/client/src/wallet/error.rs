@@ -65,6 +65,10 @@ pub enum WalletError {
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
     NotNew,
+    #[error(
+        "the coin is kept, but its payment names an invoice that was taken, so do not deliver again; `receive --invoice` says whether to refund it"
+    )]
+    OfTakenInvoice,
     #[error("the coin was not paid for that invoice")]
     OtherInvoice,
     #[error(

@@ -103,8 +103,12 @@ impl Wallet {
                 self.save()?;
             }
             self.search_for_refunds(offer.timestamp_us).await?.require()?;
-            if !offer.is_unspent && self.has_receipt(&offer) {
-                return Err(WalletError::SpentOrMissing);
+            if self.has_receipt(&offer) {
+                return Err(if offer.is_unspent {
+                    WalletError::OfTakenInvoice
+                } else {
+                    WalletError::SpentOrMissing
+                });
             }
             self.refuse_if_refunded(&offer, due).await?;
             self.note_received(offer.coin, None)?;

@@ -77,7 +77,11 @@ impl Wallet {
         if left < due.get() {
             return Err(WalletError::Refunded { left, due });
         }
-        self.rule_out_covered_refunds(parent).await
+        // Not every payment that may have been lost and sent again: for hours, that can be all new ones.
+        match self.holdings.epoch > 0 && self.client.predates_a_cover(parent).await? {
+            true => Err(WalletError::MaybeRefunded),
+            false => Ok(()),
+        }
     }
 
     /// The ledger lacks a refund whose money a restore has covered, and yet its payee has had that.

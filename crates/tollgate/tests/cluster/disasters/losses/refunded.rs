@@ -35,6 +35,11 @@ impl Scene {
     }
 
     async fn play_as(spec: impl Fn() -> Spec) -> Self {
+        Self::play_with(spec, true).await
+    }
+
+    /// Without the witnesses' marks, the holes reach far into the future.
+    async fn play_with(spec: impl Fn() -> Spec, witnesses_survive: bool) -> Self {
         let mut old = TestCluster::start_as(spec()).await;
         let (shards, stores) = (old.shards().await, old.local.archive_dirs());
         let [shop, bob, stall] = ["shop", "bob", "stall"].map(|name| WalletCli { cluster: &old, name });
@@ -94,7 +99,11 @@ impl Scene {
             fs::write(store.join(STREAM).join("watermark"), &idle_mark).unwrap();
         }
 
-        let plan = Plan::make(old.local.dir(), "--retire --cover");
+        if !witnesses_survive {
+            old.local.cut_power();
+        }
+        let flags = if witnesses_survive { "--retire --cover" } else { "--old-cluster-is-stopped --cover" };
+        let plan = Plan::make(old.local.dir(), flags);
         let lost_parents = BTreeSet::from([refund.id(), paid.id(), onward.id(), supplies]);
         assert_eq!(plan.json["lost_parents"], serde_json::json!(lost_parents));
         let founded = plan.found(spec(), &["--issuer-key", old.local.issuer_path().to_str().unwrap()]);
@@ -158,6 +167,17 @@ async fn a_refund_whose_coin_was_covered_is_not_made_again() {
         assert_eq!(index.api.get(shop, &question).await.unwrap()["is_possible"], is_possible);
     }
     assert_eq!(scene.refusal("shop", &format!("refund {} --to {to_alice}", later.id())).await, None);
+}
+
+#[tokio::test]
+async fn a_new_sale_is_received_although_its_id_is_in_a_hole() {
+    let scene @ Scene { new, .. } = &Scene::play_with(|| spec(1), false).await;
+    let shop = WalletCli { cluster: new, name: "shop" }.key();
+    let draft = Draft::mint(0, vec![to(&shop, 9)]).expiring(Expiry::after(Duration::from_secs(20)));
+    let sale = new.sign(&with_home(&new.shards().await[0], draft));
+    assert!(matches!(new.via(0).status(sale.id()).await.unwrap(), PaymentState::MaybeLost { .. }));
+    new.via(0).submit(&sale).await.unwrap();
+    assert_eq!(scene.refusal("shop", &format!("receive {}:0 9", sale.id())).await, None);
 }
 
 #[tokio::test]
