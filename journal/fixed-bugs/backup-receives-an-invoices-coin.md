@@ -10,3 +10,4 @@ A shop ran `balance`, was backed up, and took an invoice. The backup then receiv
 A coin that a folder had once seen unspent passed without a look at the receipts. Now `receive` refuses, after its search, any coin whose reference names an invoice that has a receipt.
 
 Our first attempt checked only spent coins, since a receipt spends the coin that it takes. Another tester (a model) showed that it leaves the payment's other coins unspent, and that a restore can undo it.
+A third found that one `receive --invoice ""` then stopped every payment without a reference. Those now pass while they are unspent: see `an_invoice_with_an_empty_name_stops_no_later_payment`.

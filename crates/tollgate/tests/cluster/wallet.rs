@@ -238,6 +238,16 @@ async fn a_backup_does_not_receive_the_second_coin_of_an_invoices_payment() {
 }
 
 #[tokio::test]
+async fn an_invoice_with_an_empty_name_stops_no_later_payment() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let [first, _] = bob.pay(&shop.address("address"), 100);
+    shop.run(&format!("receive {first} --invoice= --deadline 90"));
+    let [second, _] = bob.pay(&shop.address("address"), 50);
+    shop.run(&format!("receive {second} --deadline 90"));
+}
+
+#[tokio::test]
 async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
     let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));

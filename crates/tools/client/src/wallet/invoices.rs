@@ -103,7 +103,9 @@ impl Wallet {
                 self.save()?;
             }
             self.search_for_refunds(offer.timestamp_us).await?.require()?;
-            if self.has_receipt(&offer) {
+            // Payments without a reference have nothing in common, even if an invoice with an empty name was taken.
+            let is_plain = offer.is_unspent && reference.is_some_and(<[u8]>::is_empty);
+            if !is_plain && self.has_receipt(&offer) {
                 return Err(if offer.is_unspent {
                     WalletError::OfTakenInvoice
                 } else {
