@@ -23,6 +23,7 @@
 - [Judging what clients saw](checker.md)
 - [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
+- [The outside check of the fixes since 1.0.0](checking-the-fixes-after-the-release.md)
 - [Checking witnesses and the restore from outside](checking-witnesses.md)
 - [Checkpoints, history, splits and snapshots](checkpoints-and-snapshots.md)
 - [Where CI's time goes](ci-time.md)

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent tester (a model) ran the outside checker's `clock-one`, which 9b92fcfe passes. In two runs, 138 and 104 statuses of acked payments were refused, and 13 and 6 read-backs.
+An independent tester (a model) ran the outside checker's `clock-one`, which 9b92fcfe passes. In two runs, 138 and 104 statuses of acked payments were refused, and 13 and 6 read-backs. `clock-all-ahead`, `clock-skew` and `clock-two-ahead` break the same two promises.
 
 ## The cause
 
