@@ -5,10 +5,10 @@
 //! the hashes are in `witnessing::screen`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use raft::eraftpb::Entry;
 use tollgate_topology::{Incarnation, LogHash, Position};
 
 use crate::codec::{decode, encode};
-use crate::disk::Entry;
 
 /// An entry of the sender's log, which goes with a Raft message.
 pub(crate) type HashedPosition = (Position, LogHash);

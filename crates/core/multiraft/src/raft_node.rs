@@ -14,7 +14,7 @@ use crate::ReplicaTuning;
 use crate::disk::{Disk, Position};
 use crate::hashes::Stamp;
 use crate::log::RaftLog;
-use crate::replica::SavedReplica;
+use crate::saved::SavedReplica;
 use crate::timeouts::MOST_DOUBLINGS;
 
 /// More than a replica usually takes between two writes.

@@ -6,7 +6,8 @@ use super::recover::{FOUNDED_AT, FoundingGroup};
 use crate::StateMachine;
 use crate::disk::{DiskJob, LogWrite, Piece, Roster};
 use crate::piece_chain::PieceChain;
-use crate::replica::{AppliedState, SavedGroup, SavedReplica};
+use crate::saved::{SavedGroup, SavedReplica};
+use crate::state::AppliedState;
 
 const PIECE_BYTES: usize = 1 << 20;
 

@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, Now};
 use crate::StateMachine;
 use crate::disk::{Corrupt, Disk};
 use crate::hashes::Stamp;
-use crate::replica::AppliedState;
+use crate::state::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
 

@@ -13,8 +13,10 @@ use super::recover::{FOUNDED_AT, FoundingGroup};
 use super::replay::REPLAY_BYTES;
 use crate::StateMachine;
 use crate::disk::{Author, Authors, Corrupt, Disk, Roster, StoredGroup};
+use crate::group_entry::{GroupEntry, changed};
 use crate::hashes::Stamp;
-use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica, changed};
+use crate::saved::{SavedGroup, SavedReplica};
+use crate::state::AppliedState;
 
 /// Each group's marks of the highest precedence, from a quorum of retired witnesses.
 pub type LastMarks = BTreeMap<GroupId, Vec<Mark>>;

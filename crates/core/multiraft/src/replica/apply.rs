@@ -1,31 +1,19 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{Member, Membership, ReplicaId};
+use tollgate_topology::Membership;
 use tollgate_witness_rules::Roster;
 
-use super::{GroupEntry, Replica};
+use super::Replica;
 use crate::StateMachine;
-use crate::codec::{decode, encode};
-use crate::disk::{Disk, Entry, Position};
-use crate::hashes::Stamp;
+use crate::codec::encode;
+use crate::disk::{Disk, Entry};
+use crate::group_entry::{GroupEntry, changed};
 use crate::io::HostContext;
-use crate::lineage::Attendance;
 use crate::timeouts::ALIVE_FOR;
 
 /// A leader's debug log has the times of one entry in this many.
 const LOG_ONE_IN: u64 = 8;
-
-impl GroupEntry {
-    pub fn of(entry: &Entry) -> Option<Self> {
-        Some(Stamp::strip(entry)).filter(|bytes| !bytes.is_empty()).map(decode)
-    }
-
-    pub fn attendance_in(entry: &Entry) -> Option<Attendance> {
-        if let Self::Attendance(note) = Self::of(entry)? { Some(note) } else { None }
-    }
-}
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Proposes a group entry. Raft treats each as a change of membership, and so allows only one at a time.
@@ -107,51 +95,4 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.save(io);
         }
     }
-}
-
-/// Makes the change, and returns the same one in `raft`'s terms.
-pub(crate) fn changed(membership: &mut Membership, change: GroupEntry, at: Position) -> ConfChangeV2 {
-    use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
-    membership.version += 1;
-    membership.made_by = at;
-    let steps = match change {
-        GroupEntry::AddLearner { node, during, replaces } => {
-            let id = ReplicaId { serial: membership.version, node };
-            membership.members.push(Member { id, voter: false, added_during: Some(during) });
-            membership.leaving = replaces;
-            vec![(AddLearnerNode, id)]
-        }
-        GroupEntry::Retarget(id) => {
-            membership.leaving = Some(id);
-            // Nothing changes for `raft`, but it would take an empty list for the end of a joint configuration.
-            vec![(AddLearnerNode, membership.learner().expect("the leader checked the change").id)]
-        }
-        GroupEntry::Promote(id) => {
-            membership.members.iter_mut().for_each(|member| member.voter |= member.id == id);
-            [(AddNode, id)].into_iter().chain(membership.leaving.map(|old| (RemoveNode, old))).collect()
-        }
-        GroupEntry::Remove(id) => {
-            let steps = if membership.is_joint() { Vec::new() } else { vec![(RemoveNode, id)] };
-            membership.members.retain(|member| member.id != id);
-            // Whichever member was removed, the move is over: the group cannot spare another.
-            membership.leaving = None;
-            steps
-        }
-        GroupEntry::Split { .. }
-        | GroupEntry::CloseSplit
-        | GroupEntry::Witnesses(_)
-        | GroupEntry::Attendance(_) => {
-            unreachable!("these keep the members")
-        }
-    };
-    let single = |(change_type, id): (_, ReplicaId)| ConfChangeSingle {
-        change_type,
-        node_id: id.to_raft(),
-        ..ConfChangeSingle::default()
-    };
-    // `raft` could end a joint configuration by itself, but with an entry that does not say what it does, and even
-    // while the leader is the voter that leaves.
-    let transition =
-        if membership.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-    ConfChangeV2 { transition, changes: steps.into_iter().map(single).collect(), ..ConfChangeV2::default() }
 }

@@ -6,13 +6,13 @@ use rand::RngExt;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now, ReplicaId};
 
-use super::AppliedState;
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::{AwaitedBy, HostContext};
 use crate::lineage::LINEAGE_FORMAT;
 use crate::log::RaftLog;
 use crate::piece_chain::PieceChain;
+use crate::state::AppliedState;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 use crate::tuning::checkpoint_due_at;
 

@@ -7,12 +7,14 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, IdRange, ReplicaId};
 
 use super::snapshot::{Fetcher, URGENT};
-use super::{AppliedState, Replica, SavedReplica, start_raft};
+use super::{Replica, start_raft};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Cursor, Disk, LogWrite, Piece};
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::message::Payload;
+use crate::saved::SavedReplica;
+use crate::state::AppliedState;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn fetcher(&self) -> &Fetcher<M> {

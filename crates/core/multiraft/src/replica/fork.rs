@@ -11,29 +11,18 @@
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{Membership, NodeId, ReplicaId};
 
-use super::{GroupEntry, Replica};
+use super::Replica;
+use super::lifecycle::{Deletion, Fork};
 use crate::StateMachine;
 use crate::codec::encode;
 use crate::disk::Disk;
+use crate::group_entry::GroupEntry;
 use crate::io::HostContext;
 use crate::lineage::{Attendance, HistoryEnd, LINEAGE_FORMAT};
 use crate::message::MessageBody;
 use crate::timeouts::{ALIVE_FOR, ASK_PARTNERS_EVERY};
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Fork {
-    None,
-    MetByEarlierStart,
-    Stopped,
-}
-
-/// How far a replica has got in making sure that the history which has removed it has all its entries.
-pub(super) enum Deletion {
-    AskAt(Now),
-    SafeUpTo(HistoryEnd),
-}
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn has_forked(&self) -> bool {

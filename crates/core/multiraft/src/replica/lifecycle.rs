@@ -9,12 +9,13 @@
 
 use tollgate_topology::{Membership, Now, ReplicaId};
 
-use super::AppliedState;
 use super::leadership::Leadership;
-use super::serve::Serving;
+use super::serving::Serving;
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::lineage::HistoryEnd;
 use crate::raft_node::RaftNode;
+use crate::state::AppliedState;
 
 #[derive(Default)]
 pub(super) enum Lifecycle<M> {
@@ -96,10 +97,24 @@ impl<M: StateMachine> Lifecycle<M> {
         now: Now,
     ) -> Option<Leadership<'a, D>> {
         let Self::Leading(state, serving) = self else { return None };
-        Some(Leadership { id, now, raft, membership: &state.membership, heard: serving.heard() })
+        Some(Leadership { id, now, raft, membership: &state.membership, heard: &serving.heard })
     }
 
     pub fn serving_mut(&mut self) -> Option<&mut Serving> {
         if let Self::Leading(_, serving) = self { Some(serving) } else { None }
     }
+}
+
+/// Whether the replica has met another history.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fork {
+    None,
+    MetByEarlierStart,
+    Stopped,
+}
+
+/// How far a replica has got in making sure that the history which has removed it has all its entries.
+pub(super) enum Deletion {
+    AskAt(Now),
+    SafeUpTo(HistoryEnd),
 }

@@ -11,12 +11,12 @@ use std::time::Duration;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, Now, ReplicaId};
 
-use super::AppliedState;
-use super::GroupEntry;
 use super::leadership::{Heard, Leadership};
 use crate::disk::Disk;
+use crate::group_entry::GroupEntry;
 use crate::io::HostContext;
 use crate::raft_node::RaftNode;
+use crate::state::AppliedState;
 use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
 
 /// It lasts for as long as a leader serves.

@@ -15,9 +15,10 @@ use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{NodeId, ReplicaId};
 
-use super::{GroupEntry, Replica};
+use super::Replica;
 use crate::StateMachine;
 use crate::disk::{Disk, Entry};
+use crate::group_entry::GroupEntry;
 use crate::io::HostContext;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {

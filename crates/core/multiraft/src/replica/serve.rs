@@ -1,15 +1,16 @@
 //! A leader's work for its machine: proposing batches, confirming reads with a quorum, and taking the steps of moves.
 
-use raft::eraftpb::{Message, MessageType};
-use raft::{ReadState, StateRole};
+use raft::StateRole;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, Position, ReplicaId};
+use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, ReplicaId};
 
-use super::leadership::{Heard, Leadership};
-use super::moves::{MoveStep, Mover};
-use super::{GroupEntry, Lifecycle, Replica};
+use super::leadership::Leadership;
+use super::moves::MoveStep;
+use super::serving::Serving;
+use super::{Lifecycle, Replica};
 use crate::codec::encode;
 use crate::disk::Disk;
+use crate::group_entry::GroupEntry;
 use crate::io::HostContext;
 use crate::{ReplicaTuning, StateMachine};
 
@@ -17,70 +18,21 @@ use crate::{ReplicaTuning, StateMachine};
 /// stopped at the first, a write to a slow log would wait for one commit before its own.
 const MOST_WINDOWS: u64 = 4;
 
-/// Exists from when a leader has applied an entry of its own term until it is deposed.
-pub(super) struct Serving {
-    term: u64,
-    next_proposal: Now,
-    read: Option<ReadBatch>,
-    heard: Heard,
-    mover: Mover,
-}
-
-/// The one batch of reads that is under way.
-struct ReadBatch {
-    /// It is never used twice, even across restarts, so a late reply to an earlier batch cannot confirm this one.
-    context: Vec<u8>,
-    /// What was committed then. It is set once a majority has confirmed the batch.
-    index: Option<u64>,
-    /// The last entry of this term that a confirming follower has. A leader that was reverted with its memory may have
-    /// committed that entry, and forgotten so.
-    followers_last: u64,
-}
-
-impl Serving {
-    pub fn heard(&self) -> &Heard {
-        &self.heard
-    }
-
-    pub fn confirm(&mut self, read: &ReadState) {
-        if let Some(batch) = self.read.as_mut().filter(|batch| batch.context == read.request_ctx) {
-            batch.index.get_or_insert(read.index);
-        }
-    }
-
-    /// Takes a member's message, and the `last` entry that it names.
-    pub fn hear(&mut self, now: Now, message: &Message, last: Option<Position>) {
-        self.heard.note(ReplicaId::from_raft(message.from), now);
-        let is_reply = message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.term;
-        if let Some(batch) = self.read.as_mut().filter(|batch| is_reply && batch.context == message.context)
-            && let Some(last) =
-                last.filter(|last| last.term == self.term && !planted(Bug::ReadBehindFollower))
-        {
-            batch.followers_last = batch.followers_last.max(last.index);
-        }
-    }
-}
-
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
-        let is_answerable = |batch: &ReadBatch| {
-            batch.index.is_some_and(|index| index.max(batch.followers_last) <= self.raft.applied_index())
-                && self.witnessing.confirms_read(self.raft.applied_index())
-        };
-        let may_answer = self.lifecycle.serving().and_then(|it| it.read.as_ref()).is_some_and(is_answerable);
         let may_propose =
             !io.holds_proposals && self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
-        if may_answer {
-            serving.read = None;
+        let applied = self.raft.applied_index();
+        if serving.finish_read(applied, || self.witnessing.confirms_read(applied)) {
             state.machine.answer_reads(io.now);
         }
         if may_propose {
             serving.next_proposal = io.now + io.tuning.proposal_gap;
             self.raft.propose(state.machine.take_proposal()).expect("a serving leader may propose");
         }
-        if serving.read.is_none() && !io.holds_proposals && state.machine.close_reads() {
+        if !serving.is_reading() && !io.holds_proposals && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }
@@ -88,7 +40,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
             self.witnessing.begin_read();
-            serving.read = Some(ReadBatch { context, index: None, followers_last: 0 });
+            serving.begin_read(context);
         }
     }
 
@@ -120,14 +72,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 return;
             }
             tracing::info!(group = %self.group, term, "leading");
-            let serving = Serving {
-                term,
-                next_proposal: io.now,
-                read: None,
-                heard: Heard::new(io.now),
-                mover: Mover::new(self.group, self.id),
-            };
-            self.lifecycle.transition(|it| it.lead(io.now, serving));
+            self.lifecycle.transition(|it| it.lead(io.now, Serving::new(io.now, self.group, self.id, term)));
         }
     }
 

@@ -7,9 +7,10 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Now, ReplicaId, WitnessId};
 use tollgate_witness_rules::WitnessStart;
 
-use super::{GroupEntry, Replica};
+use super::Replica;
 use crate::codec::encode;
 use crate::disk::Disk;
+use crate::group_entry::GroupEntry;
 use crate::io::HostContext;
 use crate::message::{MessageBody, Payload};
 use crate::timeouts::ALIVE_FOR;

@@ -6,9 +6,10 @@ use tollgate_witness_rules::{Leader, Mark, Roster, WitnessId};
 
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::group_entry::GroupEntry;
 use crate::hashes::HashedPosition;
 use crate::raft_node::RaftNode;
-use crate::replica::{AppliedState, GroupEntry};
+use crate::state::AppliedState;
 
 pub(crate) struct LogView<'a, M, D: Disk> {
     raft: &'a RaftNode<D>,

@@ -43,7 +43,7 @@ use crate::StateMachine;
 use crate::disk::Disk;
 use crate::hashes::HashedPosition;
 use crate::raft_node::RaftNode;
-use crate::replica::AppliedState;
+use crate::state::AppliedState;
 use crate::timeouts::{REPORT_REFUSAL_AFTER, STALLED_AFTER};
 
 /// A replica's Raft, and its state unless it is uninitialized.

@@ -3,9 +3,9 @@
 use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, IdRange, LogHash, Membership, Now};
 
-use super::GroupEntry;
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Disk, DiskJob, Entry, OpenSplit, Position, Roster};
+use crate::group_entry::GroupEntry;
 use crate::hashes::Stamp;
 use crate::lineage::{HistoryEnd, Lineage};
 use crate::piece_chain::contents_of;
@@ -32,7 +32,7 @@ pub(crate) struct AppliedState<M> {
     /// The disk has been told to forget the range's history below this.
     pub forgotten_below: Expiry,
     /// The bytes applied since the last checkpoint began.
-    pub(super) log_bytes: u64,
+    pub log_bytes: u64,
 }
 
 impl<M: StateMachine> AppliedState<M> {
@@ -120,9 +120,17 @@ impl<M: StateMachine> AppliedState<M> {
         }
     }
 
-    pub(super) fn write_pages(&mut self, group: GroupId, disk: &impl Disk) {
+    pub fn write_pages(&mut self, group: GroupId, disk: &impl Disk) {
         while let Some((number, bytes)) = self.machine.take_page() {
             disk.submit(DiskJob::WritePage { group, number, bytes });
         }
     }
+}
+
+/// A group whose first state is at hand, and needs no snapshot: a founding group, or the new shard of a split.
+pub(crate) struct NewGroup<M> {
+    pub group: GroupId,
+    pub source: Option<GroupId>,
+    pub state: AppliedState<M>,
+    pub should_lead: bool,
 }

@@ -25,7 +25,7 @@ pub(crate) struct SavedReplica {
     pub displaced: ReplicaStarts,
     /// The replica has lost a state to damage, so it must not begin again from the founding.
     pub has_lost_state: bool,
-    /// The replica has stopped for [another history](super::fork).
+    /// The replica has stopped for another history.
     pub has_met_fork: bool,
 }
 
