@@ -96,4 +96,4 @@ gives no such order, and a leader now ignores one.
 ## In detail: ordering starts
 
 Where that misses, the group [orders the starts](../../crates/core/multiraft/src/replica/supersede.rs) of each member. A start takes a **generation** above any that its partners report, and they refuse lower ones.
-A process that later hears of a higher one exits with status 3. But it outranks a start that it [knows to be earlier](../../crates/core/multiraft/src/witnessing/earlier_starts.rs). While some voter has yet to answer it, it also outranks any other once, since that one may have ended long ago.
+A process that later hears of a higher one exits with status 3. But it outranks a start that it [knows to be earlier](../../crates/core/multiraft/src/io/standing.rs). While some voter has yet to answer it, it also outranks any other once, since that one may have ended long ago.

@@ -53,6 +53,10 @@ impl<D> RaftLog<D> {
         }
     }
 
+    pub fn disk(&self) -> &D {
+        &self.disk
+    }
+
     /// Takes note of entries without reading them. `terms` is [`crate::disk::StoredGroup::terms`].
     pub fn on_disk_up_to(self, last_index: u64, terms: &[Position]) -> Self {
         let after_base = terms.iter().map(|it| Position { index: it.index.max(self.base.index + 1), ..*it });

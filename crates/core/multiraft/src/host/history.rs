@@ -34,7 +34,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             }
         }
         for group in forked {
-            self.replicas.get_mut(&group).expect("it was just listed").stop_for_fork(&mut self.io);
+            let replica = self.replicas.get_mut(&group).expect("it was just listed");
+            replica.stop_for_fork(self.io.now, &mut self.io.log);
         }
     }
 
@@ -55,7 +56,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 "history stays while a replica needs it"
             );
             reached("move: history forgotten");
-            self.io.disk.submit(DiskJob::ForgetHistory(range));
+            self.disk.submit(DiskJob::ForgetHistory(range));
         }
         // A fetch may be abandoned, so its range is looked at again until it has ended. The list does not grow, since
         // these ranges were taken out above.
@@ -89,7 +90,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             if state.forgotten_below < below {
                 reached("horizon: history forgotten");
                 state.forgotten_below = below;
-                self.io.disk.submit(DiskJob::ForgetExpired(state.range, below));
+                self.disk.submit(DiskJob::ForgetExpired(state.range, below));
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::{StateMachine, WitnessContact};
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Call it after each poll. It gives at most one request for each witness.
     pub fn take_mark_requests(&mut self, lane: u8) -> impl Iterator<Item = (WitnessId, MarkRequest)> {
-        let asker = Asker { node: self.io.node, lane, incarnation: self.io.incarnation };
+        let asker = Asker { node: self.node, lane, incarnation: self.io.incarnation };
         let batches = self.io.witnesses.take_batches();
         batches.map(move |(witness, number, slots)| (witness, MarkRequest { asker, number, slots }))
     }
@@ -27,7 +27,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         for Slot { group, token, mark } in reply.slots {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(
-                    &mut self.io,
+                    now,
+                    &mut self.io.witnesses,
                     Answer { from: reply.from, standing: reply.standing, token, mark, is_lacked: false },
                 );
             }
@@ -43,7 +44,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub fn abandon_witnesses(&mut self, now: Now, abandonment: Abandonment) {
         self.io.now = now;
         if self.io.witnesses.abandon(abandonment) {
-            self.replicas.values_mut().for_each(|replica| replica.stand_again_if_witnesses_are_few(&self.io));
+            self.replicas
+                .values_mut()
+                .for_each(|replica| replica.stand_again_if_witnesses_are_few(now, &self.io.witnesses));
         }
     }
 
@@ -51,7 +54,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// The caller must give every abandonment that any node has ever taken.
     pub fn rebuild_without(&mut self, lost: &[NodeId], abandonments: Vec<Abandonment>) {
         self.io.witnesses.note_earlier_abandonments(abandonments);
-        self.io.lost_nodes.extend(lost.iter().filter(|&&node| node != self.io.node));
+        self.io.lost_nodes.extend(lost.iter().filter(|&&node| node != self.node));
     }
 
     /// Those of the group's applied roster.

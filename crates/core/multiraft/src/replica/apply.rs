@@ -1,7 +1,7 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
 use tollgate_probe::reached;
-use tollgate_topology::Membership;
+use tollgate_topology::{Membership, Now};
 use tollgate_witness_rules::Roster;
 
 use super::Replica;
@@ -9,7 +9,7 @@ use crate::StateMachine;
 use crate::codec::encode;
 use crate::disk::{Disk, Entry};
 use crate::group_entry::{GroupEntry, changed};
-use crate::io::HostContext;
+use crate::io::{HostParts, LogWriter, Standing};
 use crate::timeouts::ALIVE_FOR;
 
 /// A leader's debug log has the times of one entry in this many.
@@ -25,7 +25,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let _ = self.raft.propose_conf_change(encode(&change), leaves_joint);
     }
 
-    pub(super) fn apply(&mut self, io: &mut HostContext<D>, entries: &[Entry]) {
+    pub(super) fn apply(&mut self, io: &mut HostParts, entries: &[Entry]) {
         for entry in entries {
             if self.is_removed() || self.has_forked() {
                 return;
@@ -34,7 +34,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let is_ours = self.is_serving();
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
             state.advance_to(entry);
-            io.recent_log_bytes += entry.data.len() as f64;
+            io.pace.note_applied(entry.data.len());
             let sync = self.sync_times.apply(entry.index);
             if let Some(sync) = sync.as_ref().filter(|_| is_ours) {
                 self.slowness.note_commit(sync.start..io.now);
@@ -45,27 +45,27 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             state.machine.note_sync(sync);
             match change {
-                Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
+                Some(GroupEntry::Split { at, starts }) => self.split(&mut io.log, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(GroupEntry::Witnesses(seats)) => {
                     state.roster = Roster { number: entry.index, seats };
                     // The earlier witnesses may be gone by the next start.
-                    self.save(io);
+                    self.save(&mut io.log);
                 }
                 Some(GroupEntry::Attendance(_)) => {}
-                Some(change) => self.change_membership(io, change),
-                None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
+                Some(change) => self.change_membership(io.now, &mut io.log, &mut io.standing, change),
+                None => state.apply_writes((self.group, self.raft.store().disk()), io.now, entry, is_ours),
             }
             self.raft.advance_apply_to(entry.index);
         }
         let applied = self.raft.applied_index();
         let copied = self.leadership(io.now).and_then(|it| it.slowest_follower(ALIVE_FOR)).unwrap_or(applied);
-        self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
+        self.raft.mut_store().evict(applied, copied, self.tuning.log_cache_bytes);
     }
 
     /// Applies all that the disk knows to be committed, so that new shards are initialized before anything else
     /// happens.
-    pub fn replay(&mut self, io: &mut HostContext<D>) {
+    pub fn replay(&mut self, io: &mut HostParts) {
         while !self.is_removed() && !self.has_forked() && self.raft.has_ready() {
             let mut ready = self.raft.ready();
             let (committed, number) = (ready.take_committed_entries(), ready.number());
@@ -75,7 +75,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn change_membership(&mut self, io: &mut HostContext<D>, change: GroupEntry) {
+    fn change_membership(
+        &mut self,
+        now: Now,
+        log: &mut LogWriter,
+        standing: &mut Standing,
+        change: GroupEntry,
+    ) {
         let state = self.lifecycle.state_mut().expect("it applies entries");
         match change {
             GroupEntry::AddLearner { .. } => reached("move: a learner added"),
@@ -86,13 +92,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let staying = state.membership.leaving.filter(|_| is_undone).zip(state.membership.newcomer());
         let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
-        self.learn_membership(io, &membership);
+        self.learn_membership(now, log, standing, &membership);
         if !self.is_removed() {
             self.raft.apply_conf_change(&conf_change);
             // `raft` leaves a joint configuration only forwards.
             staying.into_iter().for_each(|(old, newcomer)| self.raft.swap_back(old, newcomer));
             // Save now. Otherwise a restart would bring back the old members, who may no longer have a majority.
-            self.save(io);
+            self.save(log);
         }
     }
 }

@@ -1,27 +1,29 @@
 //! Writing the state to disk, one piece at a time between entries, so that the log can be truncated.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, Now, ReplicaId};
+use tollgate_topology::{ClusterFormat, GroupId, Now, ReplicaId};
 
-use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
-use crate::io::{AwaitedBy, HostContext};
+use crate::io::{CheckpointPace, Draws, LogWriter};
 use crate::lineage::LINEAGE_FORMAT;
 use crate::log::RaftLog;
 use crate::piece_chain::PieceChain;
 use crate::state::AppliedState;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 use crate::tuning::checkpoint_due_at;
+use crate::{ReplicaTuning, StateMachine};
 
 /// A larger head start would upset the order in which a lane's replicas take turns, and the longest log sets the room for all.
 const MAX_HEAD_START_BYTES: u64 = 4 << 20;
 
 /// Writes a replica's own checkpoints, and keeps the last one while another replica fetches it.
-pub(super) struct Checkpoints {
+pub(super) struct Checkpoints<D> {
     group: GroupId,
+    disk: D,
+    tuning: Arc<ReplicaTuning>,
     capture: Option<Capture>,
     /// The checkpoint is not replaced before this time.
     retain_until: Now,
@@ -63,9 +65,9 @@ pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)
 }
 
-impl Checkpoints {
-    pub fn new(group: GroupId) -> Self {
-        Self { group, capture: None, retain_until: Now::ZERO, last_reader: None }
+impl<D: Disk> Checkpoints<D> {
+    pub fn new(group: GroupId, disk: D, tuning: Arc<ReplicaTuning>) -> Self {
+        Self { group, disk, tuning, capture: None, retain_until: Now::ZERO, last_reader: None }
     }
 
     pub fn is_capturing(&self) -> bool {
@@ -77,88 +79,79 @@ impl Checkpoints {
     }
 
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn urgency<M: StateMachine, D: Disk>(
-        &self,
-        io: &HostContext<D>,
-        state: &AppliedState<M>,
-        log: &RaftLog<D>,
-    ) -> f64 {
+    pub fn urgency<M: StateMachine>(&self, now: Now, state: &AppliedState<M>, log: &RaftLog<D>) -> f64 {
         // Never take two checkpoints at one index. A fetch names a checkpoint by its index, and the second could be
         // divided into different pieces, so the fetch would have to begin again.
-        if io.now < self.retain_until
-            || log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied)
-        {
+        if now < self.retain_until || log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied) {
             return 0.0;
         }
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
             return f64::MAX;
         }
-        let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
+        let allowance = state.machine.size_bytes() as f64 * self.tuning.log_to_state_ratio;
         // Obsolete pages count too, or a shard that refuses payments for lack of disk would never free them.
         let freed_bytes = state.log_bytes.max(state.machine.obsolete_page_bytes());
-        let urgency = freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64);
+        let urgency = freed_bytes as f64 / allowance.max(self.tuning.min_checkpoint_log_bytes as f64);
         // A quiet shard's log grows too slowly to free its history in time, so a lagging horizon makes a checkpoint due.
         // It must not lower the urgency, or a busy neighbour would take every turn while this log grew without bound.
         let horizon_lag_s = state.machine.horizon().0.saturating_sub(state.restart_horizon.0);
         let due = checkpoint_due_at(state.machine.unwritten_page_bytes());
-        if horizon_lag_s > io.tuning.max_horizon_lag_s { urgency.max(due) } else { urgency }
+        if horizon_lag_s > self.tuning.max_horizon_lag_s { urgency.max(due) } else { urgency }
     }
 
-    pub fn begin<M: StateMachine, D: Disk>(&mut self, io: &mut HostContext<D>, state: &mut AppliedState<M>) {
+    pub fn begin<M: StateMachine>(
+        &mut self,
+        now: Now,
+        draws: &mut Draws,
+        format: ClusterFormat,
+        state: &mut AppliedState<M>,
+    ) {
         let header = state.header();
-        io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
+        self.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
-        state.write_pages(self.group, &io.disk);
+        state.write_pages(self.group, &self.disk);
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
-        state.log_bytes = io.random.random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
-        let stage = CaptureStage::Resting(io.now);
-        let prefix = io.format.uses(LINEAGE_FORMAT).then(|| state.lineage.to_prefix());
+        state.log_bytes = draws.random().random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
+        let stage = CaptureStage::Resting(now);
+        let prefix = format.uses(LINEAGE_FORMAT).then(|| state.lineage.to_prefix());
         self.capture = Some(Capture {
             header,
-            token: io.token(),
+            token: draws.token(),
             stage,
             chain: PieceChain::default(),
             prefix,
-            soonest: io.now,
+            soonest: now,
         });
     }
 
-    /// A burst of writing slows every payment on a small machine. So unless it is urgent, a checkpoint is written at
-    /// 1.5 times the rate that it needs to keep up with the logs.
-    fn bytes_per_s<D: Disk>(io: &HostContext<D>, log: &RaftLog<D>) -> u64 {
-        let most = io.tuning.checkpoint_bytes_per_s;
-        if log.checkpoint.is_none()
-            || log.checkpoint_wanted.get()
-            || io.checkpoint_awaited != AwaitedBy::Nobody
-        {
-            return most;
-        }
-        ((1.5 * io.recent_log_bytes / io.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
-    }
-
-    pub fn poll<M: StateMachine, D: Disk>(&mut self, io: &HostContext<D>, machine: &mut M, log: &RaftLog<D>) {
+    pub fn poll<M: StateMachine>(
+        &mut self,
+        now: Now,
+        pacing: &CheckpointPace,
+        machine: &mut M,
+        log: &RaftLog<D>,
+    ) {
         let Some(capture) = &mut self.capture else { return };
-        let bytes_per_s = Self::bytes_per_s(io, log);
-        let most = io.tuning.checkpoint_bytes_per_s;
+        let most = self.tuning.checkpoint_bytes_per_s;
+        let is_urgent = log.checkpoint.is_none() || log.checkpoint_wanted.get();
+        let bytes_per_s = if is_urgent { most } else { pacing.bytes_per_s(most) };
         let Some(due) = capture.deadline() else { return };
         let due = if bytes_per_s == most && !planted(Bug::FinishPause) { capture.soonest } else { due };
-        if io.now < due
-            && (io.checkpoint_awaited != AwaitedBy::Payments || planted(Bug::PacePinningCheckpoint))
-        {
+        if now < due && (pacing.is_limited() || planted(Bug::PacePinningCheckpoint)) {
             return;
         }
         let (group, token) = (self.group, capture.token);
-        match machine.capture_piece(io.tuning.piece_bytes) {
+        match machine.capture_piece(self.tuning.piece_bytes) {
             Some(mut piece) => {
-                capture.stage = CaptureStage::Writing(io.now + pace(piece.len(), bytes_per_s));
-                capture.soonest = io.now + pace(piece.len(), most);
+                capture.stage = CaptureStage::Writing(now + pace(piece.len(), bytes_per_s));
+                capture.soonest = now + pace(piece.len(), most);
                 piece.splice(..0, capture.prefix.take().unwrap_or_default());
                 let piece = Piece::State(capture.chain.append(piece));
-                io.disk.submit(DiskJob::WritePiece { group, piece, token });
+                self.disk.submit(DiskJob::WritePiece { group, piece, token });
             }
             None => {
                 capture.stage = CaptureStage::Finishing;
-                io.disk.submit(DiskJob::FinishCheckpoint { group, token });
+                self.disk.submit(DiskJob::FinishCheckpoint { group, token });
             }
         }
     }
@@ -172,9 +165,9 @@ impl Checkpoints {
     }
 
     /// Returns false if the token is not that of its capture. `needed` is the last entry that every member has.
-    pub fn finish<M, D: Disk>(
+    pub fn finish<M>(
         &mut self,
-        io: &mut HostContext<D>,
+        writer: &mut LogWriter,
         token: u64,
         (state, log): (&mut AppliedState<M>, &mut RaftLog<D>),
         needed: u64,
@@ -188,16 +181,16 @@ impl Checkpoints {
         log.truncate(cut);
         log.checkpoint_wanted.set(header.range != state.range);
         log.checkpoint = Some(header);
-        io.writes.push(LogWrite::Truncate(self.group, cut));
+        writer.push(LogWrite::Truncate(self.group, cut));
         true
     }
 
     /// Gives up a capture, unless the disk is already putting it in place.
-    pub fn abandon(&mut self, disk: &impl Disk, machine: &mut impl StateMachine) {
+    pub fn abandon(&mut self, machine: &mut impl StateMachine) {
         if self.capture.take_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
             reached("checkpoint: abandoned");
             machine.abandon_capture();
-            disk.submit(DiskJob::AbandonCheckpoint(self.group));
+            self.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
     }
 

@@ -4,20 +4,20 @@
 
 use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, ReplicaId};
+use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
 
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Cursor, Disk, LogWrite, Piece};
-use crate::io::HostContext;
+use crate::io::{DiskRoom, Draws, HostParts, LogWriter};
 use crate::log::RaftLog;
 use crate::message::Payload;
 use crate::saved::SavedReplica;
 use crate::state::AppliedState;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub fn fetcher(&self) -> &Fetcher<M> {
+    pub fn fetcher(&self) -> &Fetcher<M, D> {
         &self.fetcher
     }
 
@@ -26,10 +26,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
-        let is_idle = !self.is_removed() && !self.fetcher.is_fetching() && self.writes.is_recorded(io.logged);
+    pub fn checkpoint_urgency(&self, now: Now, log: &LogWriter) -> f64 {
+        let is_idle =
+            !self.is_removed() && !self.fetcher.is_fetching() && self.writes.is_recorded(log.synced());
         let state = self.state().filter(|_| is_idle && !self.has_forked());
-        state.map_or(0.0, |state| self.checkpoints.urgency(io, state, self.raft.store()))
+        state.map_or(0.0, |state| self.checkpoints.urgency(now, state, self.raft.store()))
     }
 
     /// The sizes of what a restart would load and replay.
@@ -42,45 +43,41 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state().map_or(0, |state| state.machine.unwritten_page_bytes())
     }
 
-    pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
+    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws, format: ClusterFormat) {
         assert!(
             !self.fetcher.is_fetching() && !self.is_capturing(),
             "a replica writes one checkpoint at a time"
         );
         let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
-        self.checkpoints.begin(io, state);
+        self.checkpoints.begin(now, draws, format, state);
     }
 
-    pub(super) fn abandon_capture(&mut self, io: &HostContext<D>) {
+    pub(super) fn abandon_capture(&mut self) {
         if let Some(state) = self.lifecycle.state_mut() {
-            self.checkpoints.abandon(&io.disk, &mut state.machine);
+            self.checkpoints.abandon(&mut state.machine);
         }
     }
 
-    pub(super) fn poll_copying(&mut self, io: &mut HostContext<D>) {
+    pub(super) fn poll_copying(&mut self, io: &mut HostParts) {
         if let Some(state) = self.lifecycle.state_mut() {
-            self.checkpoints.poll(io, &mut state.machine, self.raft.store());
+            self.checkpoints.poll(io.now, &io.pace, &mut state.machine, self.raft.store());
         }
-        if let Some((sender, index, due)) = self.fetcher.poll(io) {
+        if let Some((sender, index, due)) = self.fetcher.poll(io.now) {
             due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
         }
     }
 
-    pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
-        self.fetcher.tick(io, self.lacks_room(io));
-    }
-
-    pub fn piece_written(&mut self, io: &HostContext<D>, token: u64) {
+    pub fn piece_written(&mut self, now: Now, token: u64) {
         self.checkpoints.piece_written(token);
-        self.fetcher.piece_written(io.now, token);
+        self.fetcher.piece_written(now, token);
     }
 
-    pub fn checkpoint_finished(&mut self, io: &mut HostContext<D>, token: u64) {
-        let needed = self.copied_by_all(io);
+    pub fn checkpoint_finished(&mut self, now: Now, log: &mut LogWriter, draws: &mut Draws, token: u64) {
+        let needed = self.copied_by_all(now);
         if let Some(state) = self.lifecycle.state_mut()
-            && self.checkpoints.finish(io, token, (state, self.raft.mut_store()), needed)
+            && self.checkpoints.finish(log, token, (state, self.raft.mut_store()), needed)
         {
-            self.save(io);
+            self.save(log);
         } else if let Some((header, machine, lineage)) = self.fetcher.finish_install(token) {
             reached(if self.state().is_some() {
                 "snapshot: replaced a state"
@@ -88,42 +85,42 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 "snapshot: initialized a replica"
             });
             tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
-            let state = AppliedState::restored(machine, &header, io.new_author());
-            self.reset_to(io, AppliedState { lineage, ..state }, Some(header));
+            let state = AppliedState::restored(machine, &header, draws.author());
+            self.reset_to(log, AppliedState { lineage, ..state }, Some(header));
         }
     }
 
     /// The last entry that every member has, but for those that have long been silent. A follower goes by its leader's word,
     /// since it may be the leader by the time that a member comes back for the rest.
-    pub(super) fn copied_by_all(&self, io: &HostContext<D>) -> u64 {
-        match self.leadership(io.now) {
-            Some(leader) => leader.slowest_follower(io.tuning.keep_log_for).unwrap_or(u64::MAX),
+    pub(super) fn copied_by_all(&self, now: Now) -> u64 {
+        match self.leadership(now) {
+            Some(leader) => leader.slowest_follower(self.tuning.keep_log_for).unwrap_or(u64::MAX),
             None => self.leaders_word.copied_by_all,
         }
     }
 
     /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.
-    fn waits_for_snapshot_of(&self, io: &HostContext<D>, receiver: ReplicaId) -> bool {
+    fn waits_for_snapshot_of(&self, now: Now, receiver: ReplicaId) -> bool {
         // A leader begins to serve when it has committed an entry.
         self.membership().is_some_and(|it| it.voters().any(|id| id == receiver))
-            && self.leadership(io.now).is_none_or(|leader| !leader.can_commit_from_log())
+            && self.leadership(now).is_none_or(|leader| !leader.can_commit_from_log())
     }
 
     /// Keeps the checkpoint in place while another replica reads it. One that is being written would replace it, and
     /// so is given up if the group waits for that reader.
-    pub fn retain_checkpoint(&mut self, io: &HostContext<D>, reader: ReplicaId) {
-        self.checkpoints.retain_for(reader, io.now);
-        if self.raft.leader() == Some(self.id) && self.waits_for_snapshot_of(io, reader) {
-            self.abandon_capture(io);
+    pub fn retain_checkpoint(&mut self, now: Now, reader: ReplicaId) {
+        self.checkpoints.retain_for(reader, now);
+        if self.raft.leader() == Some(self.id) && self.waits_for_snapshot_of(now, reader) {
+            self.abandon_capture();
         }
     }
 
-    pub(super) fn prepare_offer(&mut self, io: &HostContext<D>, offer: &mut Message) {
+    pub(super) fn prepare_offer(&mut self, now: Now, offer: &mut Message) {
         let to = ReplicaId::from_raft(offer.to);
         if !self.raft.store().checkpoint_wanted.get() {
-            self.checkpoints.retain_if_reading(to, io.now);
+            self.checkpoints.retain_if_reading(to, now);
         }
-        if self.waits_for_snapshot_of(io, to) {
+        if self.waits_for_snapshot_of(now, to) {
             offer.context = URGENT.into();
         }
     }
@@ -131,7 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Returns whether to give Raft the offer, which it answers by acknowledging what the log has already.
     pub(super) fn take_offer(
         &mut self,
-        io: &mut HostContext<D>,
+        io: &mut HostParts,
         offer: &Message,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) -> bool {
@@ -144,21 +141,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !self.needs(&header) {
             return true;
         } else if self.fork != super::Fork::None {
-            self.stop_for_fork(io);
+            self.stop_for_fork(io.now, &mut io.log);
             return false;
         }
         let sender = ReplicaId::from_raft(offer.from);
-        if (is_urgent || !self.lacks_room(io))
-            && self.fetcher.hear_offer(io, sender, &header)
-            && self.writes.is_recorded(io.logged)
+        if (is_urgent || !self.lacks_room(&io.room))
+            && self.fetcher.hear_offer(io.now, &io.room, sender, &header)
+            && self.writes.is_recorded(io.log.synced())
             && let Some(machine) = may_fetch(header.range)
         {
             // Our own checkpoint is of a state that the snapshot will replace, and may be paced to take minutes.
             if !planted(Bug::FinishOwnCheckpoint) {
-                self.abandon_capture(io);
+                self.abandon_capture();
             }
             if !self.is_capturing() {
-                self.fetcher.begin(io, sender, header, machine);
+                self.fetcher.begin(io.now, &mut io.draws, &mut io.room, sender, header, machine);
             }
         }
         self.fetcher.set_urgency(io.now, is_urgent);
@@ -167,39 +164,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn take_piece(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        room: &mut DiskRoom,
         asked: (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
-        self.fetcher.take_piece(io, asked, read);
+        self.fetcher.take_piece(now, room, asked, read);
     }
 
-    pub fn ask_for_first_piece(
-        &mut self,
-        io: &mut HostContext<D>,
-        sender: ReplicaId,
-        header: &CheckpointHeader,
-    ) {
+    pub fn ask_for_first_piece(&mut self, io: &mut HostParts, sender: ReplicaId, header: &CheckpointHeader) {
         let index = header.position.index;
         if self.needs(header) && self.fetcher.begin_trial(io.now, sender, index) {
             self.send(io, sender, Payload::Fetch { index, cursor: Cursor::State(0) });
         }
     }
 
-    pub fn yield_fetch(&mut self, io: &HostContext<D>) {
-        self.fetcher.give_way(io);
+    pub fn yield_fetch(&mut self) {
+        self.fetcher.give_way();
     }
 
     /// Installs a complete snapshot, if it is still needed.
-    pub fn finish_fetch(&mut self, io: &mut HostContext<D>) {
+    pub fn finish_fetch(&mut self, now: Now, log: &mut LogWriter) {
         let Some(header) = self.fetcher.complete().cloned() else { return };
         if !self.needs(&header) {
-            self.fetcher.abandon(io);
+            self.fetcher.abandon();
         } else if self.state().is_some_and(|state| self.fetcher.lacks(state.history_end())) {
-            self.stop_for_fork(io);
+            self.stop_for_fork(now, log);
         } else if !self.commit_open_split(&header) {
-            self.fetcher.begin_install(&io.disk);
-            self.stop_serving(io);
+            self.fetcher.begin_install();
+            self.stop_serving(now);
         }
     }
 
@@ -209,25 +202,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Whether a snapshot would add a shard to a disk that is nearly full. One that replaces a state may free space.
-    fn lacks_room(&self, io: &HostContext<D>) -> bool {
-        io.is_disk_full && self.state().is_none() && self.group != GroupId::DIRECTORY
+    pub(super) fn lacks_room(&self, room: &DiskRoom) -> bool {
+        room.is_full() && self.state().is_none() && self.group != GroupId::DIRECTORY
     }
 
     /// Starts Raft on committed state, with an empty log. The term and the vote stay.
     pub(super) fn reset_to(
         &mut self,
-        io: &mut HostContext<D>,
+        log: &mut LogWriter,
         state: AppliedState<M>,
         checkpoint: Option<CheckpointHeader>,
     ) {
         let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
-        let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
-        log.checkpoint = checkpoint;
-        self.raft = start_raft(&io.tuning, &saved, log, Some(&state));
+        let mut empty = RaftLog::new(self.group, self.raft.store().disk().clone(), state.applied);
+        empty.checkpoint = checkpoint;
+        self.raft = start_raft(&self.tuning, &saved, empty, Some(&state));
         self.lifecycle.transition(|it| it.initialize(state));
-        io.writes.push(LogWrite::Clear(self.group));
-        self.save(io);
+        log.push(LogWrite::Clear(self.group));
+        self.save(log);
         self.writes.forget_readies();
-        self.writes.add(io.sequence);
+        self.writes.add(log.next_job());
     }
 }

@@ -2,17 +2,17 @@
 //!
 //! All of this changes only timing, on which Raft's safety does not depend. [`super::slow_members`] has the numbered rules.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, sync::Arc};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use rand::RngExt;
+use rand::{Rng, RngExt};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Membership, Now, Position, ReplicaId};
 
 use super::slow_members::Silences;
+use crate::ReplicaTuning;
 use crate::disk::Disk;
-use crate::io::HostContext;
 use crate::raft_node::RaftNode;
 use crate::timeouts::{EAGER_FOR, LONGEST_OVERTAKEN, MOST_DOUBLINGS};
 
@@ -26,6 +26,7 @@ type Voter<'a, D> = (&'a mut RaftNode<D>, Option<&'a Membership>);
 
 pub(super) struct Election {
     id: ReplicaId,
+    tuning: Arc<ReplicaTuning>,
     timeout_ticks: usize,
     /// How many candidacies have timed out since the replica last knew a leader, up to [`MOST_DOUBLINGS`].
     timed_out: u32,
@@ -51,11 +52,12 @@ pub(super) enum Lateness {
 }
 
 impl Election {
-    pub fn new<D>(io: &mut HostContext<D>, id: ReplicaId) -> Self {
+    pub fn new(tuning: Arc<ReplicaTuning>, random: &mut impl Rng, id: ReplicaId) -> Self {
         let (timed_out, last_led, last_led_at, eager_ticks, vote_requests, silences) = Default::default();
-        let timeout_ticks = draw_timeout(io);
+        let timeout_ticks = draw_timeout(&tuning, random);
         Self {
             id,
+            tuning,
             timeout_ticks,
             timed_out,
             last_led,
@@ -86,13 +88,13 @@ impl Election {
     /// Returns whether to give Raft the message. `speed` compares this node's with the sender's.
     pub fn hear<D: Disk>(
         &mut self,
-        io: &HostContext<D>,
+        now: Now,
         (raft, members): Voter<D>,
         message: &Message,
         may_campaign: bool,
         speed: Ordering,
     ) -> bool {
-        self.silences.hear(io.now, message);
+        self.silences.hear(now, message);
         match (message.msg_type, raft.role()) {
             // Our leader is campaigning, so it has stepped down. Forget it, or each of its late messages would make us
             // ignore every candidate for another election timeout.
@@ -107,7 +109,7 @@ impl Election {
                 return !self.break_pre_vote_tie((raft, members), message, speed);
             }
             (MessageType::MsgRequestPreVote, StateRole::Follower) => {
-                self.miss_a_silent_leader(io, raft, message, may_campaign)
+                self.miss_a_silent_leader(now, raft, message, may_campaign)
             }
             _ => {}
         }
@@ -145,13 +147,13 @@ impl Election {
     /// Rule 2, for a follower that is asked for a pre-vote. If the rival's log is behind it cannot win, so this replica stands.
     fn miss_a_silent_leader<D: Disk>(
         &self,
-        io: &HostContext<D>,
+        now: Now,
         raft: &mut RaftNode<D>,
         rival: &Message,
         may_campaign: bool,
     ) {
-        let timeout = io.tuning.tick * io.tuning.election_ticks as u32;
-        let is_silent = |leader: ReplicaId| !self.silences.has_heard(leader.node, io.now, timeout);
+        let timeout = self.tuning.tick * self.tuning.election_ticks as u32;
+        let is_silent = |leader: ReplicaId| !self.silences.has_heard(leader.node, now, timeout);
         if !raft.leader().is_some_and(is_silent) || rival.term <= raft.term() {
             return;
         }
@@ -160,7 +162,7 @@ impl Election {
         let is_ahead = raft.last_position() > Position { term: rival.log_term, index: rival.index };
         if !is_ahead {
             // Its own timer may be about to fire, and it would then compete with the rival that it is about to support.
-            raft.cap_election_elapsed(io.tuning.election_ticks / 2);
+            raft.cap_election_elapsed(self.tuning.election_ticks / 2);
         } else if raft.is_voter() && may_campaign {
             raft.campaign();
         }
@@ -175,16 +177,18 @@ impl Election {
     /// Returns the vote requests to send again. `is_synced` is false while the replica has a write under way.
     pub fn tick<D: Disk>(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        missed_ticks: usize,
+        random: &mut impl Rng,
         (raft, members): Voter<D>,
         is_synced: bool,
     ) -> Vec<Message> {
-        self.silences.expire(io.now);
+        self.silences.expire(now);
         // A vote needs the candidate's sync and the voter's, which on slow disks outlast a timeout every time. So a
         // candidate's timer starts when its own has ended, and runs twice as long after each timeout.
         if raft.role() != StateRole::Candidate || is_synced {
-            self.adjust_timer(io, (raft, members));
-            self.run_timer(io, raft);
+            self.adjust_timer(now, missed_ticks, (raft, members));
+            self.run_timer(random, raft);
         }
         self.eager_ticks = self.eager_ticks.saturating_sub(1);
         self.campaign_if_eager(raft);
@@ -192,7 +196,7 @@ impl Election {
         // `raft` asks each voter once, but the first messages between two nodes are always lost, while they learn each
         // other's incarnations. Each copy restarts the voter's election timer, so copies stop well before the timeout.
         let is_asking =
-            raft.role() == StateRole::Candidate && raft.election_elapsed() <= io.tuning.election_ticks / 2;
+            raft.role() == StateRole::Candidate && raft.election_elapsed() <= self.tuning.election_ticks / 2;
         self.vote_requests.retain(|it| is_asking && it.term == raft.term() && !raft.has_answered(it.to));
         // The first requests wait for the candidate's sync. If that is slow, one copy goes ahead, so that the voters sync
         // meanwhile. More copies from a disk that hangs would keep them from standing.
@@ -201,46 +205,46 @@ impl Election {
     }
 
     /// Applies rule 1 to a follower, and rule 3 to a leader.
-    fn adjust_timer<D: Disk>(&self, io: &HostContext<D>, (raft, members): Voter<D>) {
-        let patience_ticks = self.silences.patience_ticks(&io.tuning);
+    fn adjust_timer<D: Disk>(&self, now: Now, missed_ticks: usize, (raft, members): Voter<D>) {
+        let patience_ticks = self.silences.patience_ticks(&self.tuning);
         match raft.role() {
             StateRole::Follower => {
-                (0..io.missed_ticks.min(MOST_TICKS_MADE_UP)).for_each(|_| raft.tick_without_campaigning())
+                (0..missed_ticks.min(MOST_TICKS_MADE_UP)).for_each(|_| raft.tick_without_campaigning())
             }
             // The same timer ends a handover, during which the shard pauses.
-            StateRole::Leader if patience_ticks > io.tuning.election_ticks && !raft.is_handing_over() => {
-                let patience = io.tuning.tick * patience_ticks as u32;
-                let is_heard = |node| node == io.node || self.silences.has_heard(node, io.now, patience);
+            StateRole::Leader if patience_ticks > self.tuning.election_ticks && !raft.is_handing_over() => {
+                let patience = self.tuning.tick * patience_ticks as u32;
+                let is_heard = |node| node == self.id.node || self.silences.has_heard(node, now, patience);
                 if members.is_some_and(|members| members.has_quorum(is_heard)) {
-                    raft.cap_election_elapsed(io.tuning.election_ticks - 2);
+                    raft.cap_election_elapsed(self.tuning.election_ticks - 2);
                 }
             }
             _ => {}
         }
     }
 
-    fn run_timer<D: Disk>(&mut self, io: &mut HostContext<D>, raft: &mut RaftNode<D>) {
+    fn run_timer<D: Disk>(&mut self, random: &mut impl Rng, raft: &mut RaftNode<D>) {
         let is_candidate = raft.role() == StateRole::Candidate;
         // Followers that lose their leader all stand at once, since `break_pre_vote_tie` picks one of them. The random
         // part of the timeout is needed only if that election fails.
         let timeout = if raft.leader().is_some() {
             self.timed_out = 0;
             // A leader that has been steady is missed sooner. That deposes it only if a majority misses it.
-            let wait = self.silences.patience_ticks(&io.tuning).max(io.tuning.election_ticks) * 2 / 3;
+            let wait = self.silences.patience_ticks(&self.tuning).max(self.tuning.election_ticks) * 2 / 3;
             if raft.role() == StateRole::Follower && raft.is_voter() && raft.election_elapsed() + 1 >= wait {
                 return raft.campaign();
             }
-            io.tuning.election_ticks
+            self.tuning.election_ticks
         } else if is_candidate {
-            self.silences.patience_ticks(&io.tuning).max(self.timeout_ticks << self.timed_out)
+            self.silences.patience_ticks(&self.tuning).max(self.timeout_ticks << self.timed_out)
         } else {
             self.timeout_ticks
         };
         if raft.tick(timeout) {
-            self.timeout_ticks = draw_timeout(io);
+            self.timeout_ticks = draw_timeout(&self.tuning, random);
             self.timed_out = MOST_DOUBLINGS.min(self.timed_out + u32::from(is_candidate));
         } else if raft.role() == StateRole::PreCandidate
-            && raft.election_elapsed().is_multiple_of(2 * io.tuning.heartbeat_ticks)
+            && raft.election_elapsed().is_multiple_of(2 * self.tuning.heartbeat_ticks)
         {
             // Repeat the pre-vote, which disturbs nobody, so that a voter that has just started is asked soon.
             raft.campaign();
@@ -252,8 +256,8 @@ impl Election {
         self.vote_requests.push(request.clone());
     }
 
-    pub fn campaign_eagerly<D>(&mut self, io: &HostContext<D>) {
-        self.eager_ticks = EAGER_FOR.div_duration_f32(io.tuning.tick) as u32;
+    pub fn campaign_eagerly(&mut self) {
+        self.eager_ticks = EAGER_FOR.div_duration_f32(self.tuning.tick) as u32;
     }
 
     pub fn campaign_if_eager<D: Disk>(&mut self, raft: &mut RaftNode<D>) {
@@ -270,6 +274,6 @@ impl Election {
     }
 }
 
-fn draw_timeout<D>(io: &mut HostContext<D>) -> usize {
-    io.random.random_range(io.tuning.election_ticks..=io.tuning.election_ticks * 3 / 2)
+fn draw_timeout(tuning: &ReplicaTuning, random: &mut impl Rng) -> usize {
+    random.random_range(tuning.election_ticks..=tuning.election_ticks * 3 / 2)
 }

@@ -11,7 +11,7 @@
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Membership, NodeId, ReplicaId};
+use tollgate_topology::{ClusterFormat, Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
 use super::lifecycle::{Deletion, Fork};
@@ -19,7 +19,7 @@ use crate::StateMachine;
 use crate::codec::encode;
 use crate::disk::Disk;
 use crate::group_entry::GroupEntry;
-use crate::io::HostContext;
+use crate::io::{LogWriter, Outbox};
 use crate::lineage::{Attendance, HistoryEnd, LINEAGE_FORMAT};
 use crate::message::MessageBody;
 use crate::timeouts::{ALIVE_FOR, ASK_PARTNERS_EVERY};
@@ -44,27 +44,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Whether a replica that is no longer a member holds nothing that its group lacks. If that is unknown, it asks these nodes.
-    pub fn may_be_deleted(&mut self, io: &mut HostContext<D>, members: impl Iterator<Item = NodeId>) -> bool {
+    pub fn may_be_deleted(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        format: ClusterFormat,
+        members: impl Iterator<Item = NodeId>,
+    ) -> bool {
         if self.is_kept_for_fork() {
             return false;
         }
         let in_doubt = self.state().filter(|it| !it.membership.has_removed(self.id));
-        let Some(end) = in_doubt.filter(|_| io.format.uses(LINEAGE_FORMAT)).map(|it| it.history_end()) else {
+        let Some(end) = in_doubt.filter(|_| format.uses(LINEAGE_FORMAT)).map(|it| it.history_end()) else {
             return true;
         };
         match self.deletion {
             Deletion::SafeUpTo(safe) if safe == end => return true,
-            Deletion::AskAt(due) if io.now < due => return false,
-            _ => self.deletion = Deletion::AskAt(io.now + ASK_PARTNERS_EVERY),
+            Deletion::AskAt(due) if now < due => return false,
+            _ => self.deletion = Deletion::AskAt(now + ASK_PARTNERS_EVERY),
         }
-        members.for_each(|to| io.send(to, self.group, MessageBody::HistoryQuery { removed: self.id, end }));
+        members.for_each(|to| {
+            outbox.send(now, to, self.group, MessageBody::HistoryQuery { removed: self.id, end })
+        });
         false
     }
 
     /// Has a leader note in its log that a member has left or is back, one at a time. Call it at each tick.
-    pub(super) fn note_attendance(&mut self, io: &HostContext<D>) {
-        let may_note = io.format.uses(LINEAGE_FORMAT) && !self.raft.is_handing_over();
-        let Some((leader, state)) = self.leadership(io.now).zip(self.state()).filter(|_| may_note) else {
+    pub(super) fn note_attendance(&mut self, now: Now, format: ClusterFormat) {
+        let may_note = format.uses(LINEAGE_FORMAT) && !self.raft.is_handing_over();
+        let Some((leader, state)) = self.leadership(now).zip(self.state()).filter(|_| may_note) else {
             return;
         };
         let due = leader.followers().find_map(|member| {
@@ -93,25 +101,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         Some(state.lineage.lacks((state.applied, state.hash), end))
     }
 
-    pub fn take_history_reply(&mut self, io: &mut HostContext<D>, end: HistoryEnd, is_lacked: bool) {
+    pub fn take_history_reply(&mut self, now: Now, log: &mut LogWriter, end: HistoryEnd, is_lacked: bool) {
         if self.state().is_none_or(|state| state.history_end() != end) || self.fetcher.is_installing() {
             return;
         }
         if is_lacked {
             self.lifecycle.transition(|it| it.reinstate());
-            self.stop_for_fork(io);
+            self.stop_for_fork(now, log);
         } else {
             self.deletion = Deletion::SafeUpTo(end);
         }
     }
 
-    pub fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
+    pub fn stop_for_fork(&mut self, now: Now, log: &mut LogWriter) {
         if std::mem::replace(&mut self.fork, Fork::Stopped) != Fork::Stopped {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());
-            self.retire(io);
+            self.retire(now);
             if !self.is_removed() {
-                self.save(io);
+                self.save(log);
             }
         }
     }

@@ -3,13 +3,12 @@
 //! `witnessing::screen` makes the comparisons.
 
 use raft::eraftpb::{Message, MessageType};
-use tollgate_topology::{LogHash, Position};
+use tollgate_topology::{Incarnation, LogHash, Position};
 
 use super::Replica;
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::hashes::HashedPosition;
-use crate::io::HostContext;
 use crate::witnessing::LogView;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -19,11 +18,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Stamps the entries that this replica has made as a leader, before they are stored or sent.
-    pub(super) fn stamp_entries(&mut self, io: &HostContext<D>) {
+    pub(super) fn stamp_entries(&mut self, incarnation: Incarnation) {
         if let Some(first) = self.raft.first_unstamped() {
             let previous =
                 self.hash_at(first - 1).expect("a leader's log ends at or after the applied entry");
-            self.raft.stamp_entries(previous, io.incarnation);
+            self.raft.stamp_entries(previous, incarnation);
         }
         self.raft.drop_unstamped_appends();
     }

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
-use tollgate_topology::{Member, Membership, Now, ReplicaId, Slowness};
+use tollgate_topology::{Member, Membership, NodeId, Now, ReplicaId, Slowness};
 
 use super::writes::PendingWrites;
 use crate::message::{Envelope, Payload, RaftMessage};
 use crate::timeouts::{HUNG_AFTER, LEFT_BEHIND_FOR};
-use crate::{disk::Disk, io::HostContext, raft_node::RaftNode};
+use crate::{disk::Disk, raft_node::RaftNode};
 
 #[derive(Default)]
 pub(super) struct DiskWatch {
@@ -31,21 +31,25 @@ pub(super) struct DiskWatch {
 }
 
 impl DiskWatch {
-    /// Returns whether a leader must step down. `quickest` is the least slowness that another member has stated.
+    /// Returns whether a leader must step down. `synced` is the last log job that is synced, and `quickest` the least slowness
+    /// that another member has stated.
     pub fn tick<D: Disk>(
         &mut self,
-        io: &HostContext<D>,
-        (raft, membership): (&RaftNode<D>, Option<&Membership>),
+        now: Now,
+        synced: u64,
+        (me, raft, membership): (NodeId, &RaftNode<D>, Option<&Membership>),
         writes: &PendingWrites,
         quickest: Option<Slowness>,
     ) -> bool {
-        let stuck_after = self.stuck_after.filter(|&(job, _)| job == io.logged);
-        self.stuck_after = (!writes.is_empty()).then_some(stuck_after.unwrap_or((io.logged, io.now)));
+        let stuck_after = self.stuck_after.filter(|&(job, _)| job == synced);
+        self.stuck_after = (!writes.is_empty()).then_some(stuck_after.unwrap_or((synced, now)));
         match (raft.role(), membership) {
-            (StateRole::Leader, Some(members)) => return self.is_left_behind(io, raft, members, quickest),
+            (StateRole::Leader, Some(members)) => {
+                return self.is_left_behind(now, me, raft, members, quickest);
+            }
             (StateRole::Candidate, _) => {
                 self.gave_others_a_turn |=
-                    self.stuck_after.is_some_and(|(_, since)| io.now >= since + LEFT_BEHIND_FOR)
+                    self.stuck_after.is_some_and(|(_, since)| now >= since + LEFT_BEHIND_FOR)
             }
             _ => self.gave_others_a_turn &= raft.leader().is_none(),
         }
@@ -53,32 +57,33 @@ impl DiskWatch {
         false
     }
 
-    pub fn is_hung<D>(&self, io: &HostContext<D>) -> bool {
-        self.stuck_after.is_some_and(|(job, since)| job == io.logged && io.now >= since + HUNG_AFTER)
+    pub fn is_hung(&self, now: Now, synced: u64) -> bool {
+        self.stuck_after.is_some_and(|(job, since)| job == synced && now >= since + HUNG_AFTER)
     }
 
     /// One voter that is ahead is enough. The leader may be cut off from the others, and its heartbeats would keep that
     /// one from electing any of them.
     fn is_left_behind<D: Disk>(
         &mut self,
-        io: &HostContext<D>,
+        now: Now,
+        me: NodeId,
         raft: &RaftNode<D>,
         members: &Membership,
         quickest: Option<Slowness>,
     ) -> bool {
-        let has_taken_entries = |member: &Member| member.id.node != io.node && raft.matched(member.id) > 0;
+        let has_taken_entries = |member: &Member| member.id.node != me && raft.matched(member.id) > 0;
         if self.gave_others_a_turn
             && !members.has_quorum(|node| members.on(node).is_some_and(has_taken_entries))
         {
             return false;
         }
         let is_ahead = |&(index, _): &(u64, Now)| index > raft.persisted_index();
-        let furthest = members.voters().map(|id| (raft.matched(id), io.now)).max();
+        let furthest = members.voters().map(|id| (raft.matched(id), now)).max();
         self.left_behind = self.left_behind.filter(is_ahead).or(furthest.filter(is_ahead));
 
         // Where every disk is slow, a follower can be a whole sync ahead by chance.
         let allowance = quickest.map_or(Duration::ZERO, |it| HUNG_AFTER.min(it.into()));
-        let is_overdue = |&mut (_, since): &mut (u64, Now)| io.now >= since + LEFT_BEHIND_FOR + allowance;
+        let is_overdue = |&mut (_, since): &mut (u64, Now)| now >= since + LEFT_BEHIND_FOR + allowance;
         self.gave_others_a_turn = self.left_behind.take_if(is_overdue).is_some();
         self.gave_others_a_turn
     }

@@ -11,7 +11,7 @@ use super::leadership::CAUGHT_UP_ENTRIES;
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::hashes::HashedPosition;
-use crate::io::HostContext;
+use crate::io::{HostParts, NodeCondition, Standing};
 use crate::message::{ACKNOWLEDGEMENT_FOLLOWS, Envelope, Payload, RaftMessage};
 use crate::starts::Start;
 use crate::witnessing::Forked;
@@ -19,12 +19,12 @@ use crate::witnessing::Forked;
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether to drop a leader's message that a much later one has overtaken. Each would reset the election timer, so a trickle
     /// of old ones would hide the leader's death.
-    pub fn is_overtaken(&mut self, io: &HostContext<D>, message: &Message, sent_ms: u64) -> bool {
-        match self.election.judge_lateness(io.now, message, sent_ms) {
+    pub fn is_overtaken(&mut self, now: Now, message: &Message, sent_ms: u64) -> bool {
+        match self.election.judge_lateness(now, message, sent_ms) {
             Lateness::Timely => return false,
             Lateness::AlwaysOvertaken if message.term == self.raft.term() => {
                 self.raft.step_down(message.term + 1);
-                self.stop_serving(io);
+                self.stop_serving(now);
             }
             Lateness::Overtaken | Lateness::AlwaysOvertaken => {}
         }
@@ -34,7 +34,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn step(
         &mut self,
-        io: &mut HostContext<D>,
+        io: &mut HostParts,
         (mut message, compared): (Message, Option<HashedPosition>),
         sender: Start,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
@@ -45,17 +45,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         match self.witnessing.admit((&mut self.raft, self.lifecycle.state()), &mut message, compared) {
             Ok(true) => {}
             Ok(false) => return,
-            Err(Forked) => return self.stop_for_fork(io),
+            Err(Forked) => return self.stop_for_fork(io.now, &mut io.log),
         }
         if let Some(serving) = self.lifecycle.serving_mut() {
             serving.hear(io.now, &message, compared.map(|(position, _)| position));
         }
         let members = self.lifecycle.state().map(|state| &state.membership);
         self.starts.count(ReplicaId::from_raft(message.from), sender, members);
-        let may_campaign = self.may_campaign(io);
-        let speed =
-            self.slowness.compare_speed(self.stated_slowness(io), ReplicaId::from_raft(message.from).node);
-        if !self.election.hear(io, (&mut self.raft, members), &message, may_campaign, speed) {
+        let may_campaign = self.may_campaign(io.now, &io.condition);
+        let speed = self
+            .slowness
+            .compare_speed(self.stated_slowness(&io.condition), ReplicaId::from_raft(message.from).node);
+        if !self.election.hear(io.now, (&mut self.raft, members), &message, may_campaign, speed) {
             return;
         }
         match message.msg_type {
@@ -69,7 +70,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgHeartbeat => self.leaders_word.copied_by_all = message.index,
             // A candidate that learns of a committed change of membership gives up, which would leave the group without
             // a leader. So we wait to hear of the commit from the leader, which repeats this message.
-            MessageType::MsgTimeoutNow if io.stopping || self.has_open_change() => return,
+            MessageType::MsgTimeoutNow if io.condition.is_stopping() || self.has_open_change() => return,
             MessageType::MsgSnapshot if !self.take_offer(io, &message, may_fetch) => return,
             _ => {}
         }
@@ -92,32 +93,33 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// It is `None` if this replica would refuse the leadership, or would first have much to apply.
-    fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
+    fn stated_slowness(&self, condition: &NodeCondition) -> Option<Slowness> {
         let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
-        let is_willing = self.is_active() && self.witnessing.may_soon_lead(&self.raft) && !io.stopping;
-        io.slowness.filter(|_| is_willing && !is_behind)
+        let is_willing =
+            self.is_active() && self.witnessing.may_soon_lead(&self.raft) && !condition.is_stopping();
+        condition.stated_slowness().filter(|_| is_willing && !is_behind)
     }
 
-    pub(super) fn send_raft(&mut self, io: &mut HostContext<D>, mut message: Message, after_sync: bool) {
+    pub(super) fn send_raft(&mut self, io: &mut HostParts, mut message: Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
             // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
             // repeat it.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
-            self.prepare_offer(io, &mut message);
+            self.prepare_offer(io.now, &mut message);
         }
         if !self.witnessing.may_send(&message) {
             return;
         }
         if message.msg_type == MessageType::MsgHeartbeat {
             // `raft` neither sets nor reads a heartbeat's index or its `log_term`.
-            message.index = self.copied_by_all(io);
+            message.index = self.copied_by_all(io.now);
             message.log_term = self.raft.term_at(message.commit).unwrap_or(0);
         }
         if message.msg_type == MessageType::MsgRequestVote {
             self.election.note_vote_request(&message);
         }
         if message.msg_type == MessageType::MsgHeartbeatResponse
-            && self.disk_watch.is_hung(io)
+            && self.disk_watch.is_hung(io.now, io.log.synced())
             && !self.raft.is_voter()
         {
             return;
@@ -131,7 +133,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         // A starved voter's next tick, at which it would say so, may come after the candidate has given up.
         let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse && !message.reject;
-        if is_vote && io.missed_ticks > 0 && !self.writes.is_empty() {
+        if is_vote && io.condition.missed_ticks() > 0 && !self.writes.is_empty() {
             self.send(io, to, Payload::VoteFollows { term: message.term });
         }
         let payload = Payload::Raft(RaftMessage(Box::new(message)));
@@ -139,23 +141,23 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Sends the payload once all that this replica has written is synced.
-    pub fn send_once_saved(&mut self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+    pub fn send_once_saved(&mut self, io: &mut HostParts, to: ReplicaId, payload: Payload) {
         if let Some(envelope) = self.address(io, to, payload).and_then(|it| self.writes.hold(it)) {
-            io.post(self.group, envelope);
+            io.outbox.post(io.now, self.group, envelope);
         }
     }
 
-    pub(super) fn send(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+    pub(super) fn send(&self, io: &mut HostParts, to: ReplicaId, payload: Payload) {
         if let Some(envelope) = self.address(io, to, payload) {
-            io.post(self.group, envelope);
+            io.outbox.post(io.now, self.group, envelope);
         }
     }
 
-    fn address(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) -> Option<Envelope> {
-        if self.is_silent(io) {
+    fn address(&self, io: &mut HostParts, to: ReplicaId, payload: Payload) -> Option<Envelope> {
+        if self.is_silent(&io.standing) {
             return None;
         }
-        let envelope = io.address(self.group, self.id, to, payload)?;
+        let envelope = io.outbox.address(io.now, &mut io.draws, (self.group, self.id, to), payload)?;
         // An uninitialized replica may be the first to write to another, and has only heard of the members.
         let members = self.membership().into_iter().chain([&self.heard]).flat_map(|it| &it.members);
         let is_new_member = members.filter(|it| it.id == to).any(|it| match planted(Bug::SkipForAnyStart) {
@@ -170,14 +172,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             is_new_member,
             compared,
             starts: self.starts.latest().clone(),
-            slowness: self.stated_slowness(io),
+            slowness: self.stated_slowness(&io.condition),
             is_fit_to_lead: self.is_fit_to_lead(),
             ..envelope
         })
     }
 
-    /// Whether it sends nothing, while its process [checks its standing](crate::io::StandingCheck).
-    pub(super) fn is_silent(&self, io: &HostContext<D>) -> bool {
-        !self.has_joined() && io.standing.as_ref().is_some_and(|it| it.silent.contains(&self.group))
+    /// Whether it sends nothing, while its process [checks its standing](crate::io::Standing).
+    pub(super) fn is_silent(&self, standing: &Standing) -> bool {
+        !self.has_joined() && standing.silences(self.group)
     }
 }

@@ -14,7 +14,8 @@ use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, Now, ReplicaId
 use super::leadership::{Heard, Leadership};
 use crate::disk::Disk;
 use crate::group_entry::GroupEntry;
-use crate::io::HostContext;
+use crate::incarnations::Incarnations;
+use crate::io::{Draws, Outbox};
 use crate::raft_node::RaftNode;
 use crate::state::AppliedState;
 use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
@@ -49,7 +50,9 @@ impl Mover {
 
     pub fn next_step<M, D: Disk>(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        is_stopping: bool,
+        (outbox, draws): (&mut Outbox, &mut Draws),
         (raft, state): (&RaftNode<D>, &AppliedState<M>),
         heard: &mut Heard,
     ) -> Option<MoveStep> {
@@ -59,15 +62,15 @@ impl Mover {
         let membership = &state.membership;
         let current = |order: &GroupChange| order.range == state.range && order.version == membership.version;
         let order = self.order.take().filter(|(order, _)| current(order));
-        if let Some(learner) = membership.learner().filter(|_| !io.stopping && order.is_none()) {
-            heard.expect(learner.id, io.now);
+        if let Some(learner) = membership.learner().filter(|_| !is_stopping && order.is_none()) {
+            heard.expect(learner.id, now);
         }
-        let leader = Leadership { id: self.id, now: io.now, raft, membership, heard };
-        if io.stopping {
+        let leader = Leadership { id: self.id, now, raft, membership, heard };
+        if is_stopping {
             hand_over(&leader, membership.leaving)
         } else if let Some((order, since)) = order {
-            let step = self.carry_out(io, (order.step, since), &leader, state);
-            self.order = (step.is_err() && io.now < since + ALIVE_FOR).then_some((order, since));
+            let step = self.carry_out(outbox, draws, (order.step, since), &leader, state);
+            self.order = (step.is_err() && now < since + ALIVE_FOR).then_some((order, since));
             let has_lapsed = step.is_err() && self.order.is_none() && state.open_split.is_none();
             if let (true, ChangeKind::Move { from, .. }) = (has_lapsed, order.step) {
                 // The directory still hears that node if it orders the same again, so another voter may reach it.
@@ -78,7 +81,7 @@ impl Mover {
             }
             step.ok()?
         } else if let Some(learner) = membership.learner() {
-            advance_learner(io, learner, &leader).map(MoveStep::Propose)
+            advance_learner(outbox.peers(), learner, &leader).map(MoveStep::Propose)
         } else if membership.leaving? == self.id {
             hand_over(&leader, membership.leaving)
         } else {
@@ -91,7 +94,8 @@ impl Mover {
     /// `None` if the order no longer makes sense.
     fn carry_out<M, D: Disk>(
         &self,
-        io: &mut HostContext<D>,
+        outbox: &mut Outbox,
+        draws: &mut Draws,
         (step, since): (ChangeKind, Now),
         leader: &Leadership<D>,
         state: &AppliedState<M>,
@@ -109,9 +113,9 @@ impl Mover {
             // With nobody to replace, the move would add a voter, and nothing ever removes a spare one.
             ChangeKind::Move { from: Some(from), .. } if replica_on(from).is_none() => None,
             ChangeKind::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
-                let Some(during) = io.incarnations.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR))
+                let Some(during) = outbox.peers().confirmed_since(to, leader.now.saturating_sub(ALIVE_FOR))
                 else {
-                    io.send_hello(to, self.group);
+                    outbox.send_hello(leader.now, draws, to, self.group);
                     return Err(NotYet);
                 };
                 let replaces = from.and_then(replica_on);
@@ -127,7 +131,7 @@ impl Mover {
             }
             ChangeKind::Drop(node) if !membership.is_joint() => match silent_voter_on(node) {
                 // If another voter has only just died, the group may yet need the one to be dropped.
-                Some(dead) if !can_spare(leader, dead, io.now - since) => return Err(NotYet),
+                Some(dead) if !can_spare(leader, dead, leader.now - since) => return Err(NotYet),
                 dead => dead.map(|dead| {
                     reached("move: a voter dropped");
                     MoveStep::Propose(GroupEntry::Remove(dead))
@@ -149,13 +153,12 @@ impl Mover {
 }
 
 fn advance_learner<D: Disk>(
-    io: &HostContext<D>,
+    peers: &Incarnations,
     learner: &Member,
     leader: &Leadership<D>,
 ) -> Option<GroupEntry> {
     // A learner that has restarted may be on another disk, so the planner begins the move again.
-    let restarted =
-        io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
+    let restarted = peers.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
     if restarted || !leader.has_heard(learner.id, LEARNER_TIMEOUT) {
         reached("move: undone");
         return Some(GroupEntry::Remove(learner.id));

@@ -13,13 +13,13 @@ use std::collections::BTreeSet;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{NodeId, ReplicaId};
+use tollgate_topology::{ClusterFormat, NodeId, ReplicaId};
 
 use super::Replica;
 use crate::StateMachine;
 use crate::disk::{Disk, Entry};
 use crate::group_entry::GroupEntry;
-use crate::io::HostContext;
+use crate::witnessing::Contacts;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// The lost voters, if the others are no majority.
@@ -29,17 +29,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         members.into_iter().flat_map(|it| it.voters()).filter(|id| lost.contains(&id.node)).collect()
     }
 
-    pub(super) fn answer_for_the_lost(&mut self, io: &mut HostContext<D>) {
-        let missed = self.missed_voters(&io.lost_nodes);
+    pub(super) fn answer_for_the_lost(&mut self, lost_nodes: &BTreeSet<NodeId>, witnesses: &mut Contacts) {
+        let missed = self.missed_voters(lost_nodes);
         // The first entry of a term that it won alone may bring it real votes too.
         let is_unproven = (!self.is_serving() && !missed.is_empty())
             || self.alone_in_term > self.state().map_or(0, |it| it.applied.term);
-        io.witnesses.set_rebuilding(self.group, is_unproven);
-        if missed.is_empty() || !self.drop_own_removal(io) {
+        witnesses.set_rebuilding(self.group, is_unproven);
+        if missed.is_empty() || !self.drop_own_removal(witnesses) {
             return;
         }
         if self.raft.role() != StateRole::Leader
-            && !self.witnessing.may_stand_alone(&io.witnesses, &self.raft, self.state())
+            && !self.witnessing.may_stand_alone(witnesses, &self.raft, self.state())
         {
             return;
         }
@@ -79,20 +79,20 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ///
     /// It forgets the entry only if a quorum shows no mark of it. Should it be marked later, this replica can no longer seal. No
     /// entry after the removal counts on this copy.
-    fn drop_own_removal(&mut self, io: &HostContext<D>) -> bool {
+    fn drop_own_removal(&mut self, witnesses: &Contacts) -> bool {
         let removes_it =
             |entry: &Entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);
         self.raft.unapplied_entries().into_iter().find(removes_it).is_none_or(|Entry { index, .. }| {
             matches!(self.raft.role(), StateRole::Follower | StateRole::PreCandidate)
                 && self.writes.is_empty()
-                && self.witnessing.is_unmarked(&io.witnesses, (&self.raft, self.state()), index)
+                && self.witnessing.is_unmarked(witnesses, (&self.raft, self.state()), index)
                 && self.raft.drop_uncommitted_from(index)
         })
     }
 
     /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does. If that would
     /// trade a survivor for a lost newcomer, the move is undone instead.
-    pub(super) fn remove_the_lost(&mut self, io: &HostContext<D>) {
+    pub(super) fn remove_the_lost(&mut self, lost_nodes: &BTreeSet<NodeId>, format: ClusterFormat) {
         let may_change = self.is_serving()
             && self.alone_in_term == self.raft.term()
             && !self.raft.is_changing()
@@ -100,18 +100,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(members) = self.membership().filter(|_| may_change) else { return };
         let lost = match members.newcomer() {
             Some(newcomer) => {
-                let is_lost = |id: ReplicaId| io.lost_nodes.contains(&id.node);
-                (is_lost(newcomer) && !members.leaving.is_some_and(is_lost) && io.format.uses(26))
+                let is_lost = |id: ReplicaId| lost_nodes.contains(&id.node);
+                (is_lost(newcomer) && !members.leaving.is_some_and(is_lost) && format.uses(26))
                     .then_some(newcomer)
             }
-            None => self.missed_voters(&io.lost_nodes).first().copied(),
+            None => self.missed_voters(lost_nodes).first().copied(),
         };
         lost.into_iter().for_each(|id| self.propose_change(GroupEntry::Remove(id)));
     }
 
     /// Whether an entry could now commit on this disk alone, in a cluster that keeps several copies.
-    pub(super) fn has_only_one_copy(&self, io: &HostContext<D>) -> bool {
-        (io.tuning.is_replicated && self.other_voters().next().is_none())
-            || (self.alone_in_term == self.raft.term() && !self.missed_voters(&io.lost_nodes).is_empty())
+    pub(super) fn has_only_one_copy(&self, lost_nodes: &BTreeSet<NodeId>) -> bool {
+        (self.tuning.is_replicated && self.other_voters().next().is_none())
+            || (self.alone_in_term == self.raft.term() && !self.missed_voters(lost_nodes).is_empty())
     }
 }

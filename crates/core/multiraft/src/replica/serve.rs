@@ -2,26 +2,26 @@
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, ReplicaId};
+use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, Slowness};
 
 use super::leadership::Leadership;
 use super::moves::MoveStep;
 use super::serving::Serving;
 use super::{Lifecycle, Replica};
+use crate::StateMachine;
 use crate::codec::encode;
 use crate::disk::Disk;
 use crate::group_entry::GroupEntry;
-use crate::io::HostContext;
-use crate::{ReplicaTuning, StateMachine};
+use crate::io::HostParts;
 
 /// With each `max_uncommitted_entries` that are under way, a leader waits a tick longer between entries, up to this many. If it
 /// stopped at the first, a write to a slow log would wait for one commit before its own.
 const MOST_WINDOWS: u64 = 4;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
+    pub(super) fn serve(&mut self, io: &mut HostParts) {
         let may_propose =
-            !io.holds_proposals && self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
+            !io.condition.holds_proposals() && self.proposal_due().is_some_and(|due| due <= io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
         let applied = self.raft.applied_index();
@@ -29,14 +29,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             state.machine.answer_reads(io.now);
         }
         if may_propose {
-            serving.next_proposal = io.now + io.tuning.proposal_gap;
+            serving.next_proposal = io.now + self.tuning.proposal_gap;
             self.raft.propose(state.machine.take_proposal()).expect("a serving leader may propose");
         }
-        if !serving.is_reading() && !io.holds_proposals && state.machine.close_reads() {
+        if !serving.is_reading() && !io.condition.holds_proposals() && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }
-            let token = io.token();
+            let token = io.draws.token();
             let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
             self.witnessing.begin_read();
@@ -45,17 +45,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// When the leader may make its next entry, if it has one to make and room for it.
-    pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
+    pub(super) fn proposal_due(&self) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
-        let windows = (self.raft.last_index() - self.raft.commit_index()) / tuning.max_uncommitted_entries;
+        let windows =
+            (self.raft.last_index() - self.raft.commit_index()) / self.tuning.max_uncommitted_entries;
         let room = windows < MOST_WINDOWS;
         // A mark stops at a change of the group, so the entries after one could not commit any sooner.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal())
-            .then(|| serving.next_proposal + tuning.tick * windows as u32)
+            .then(|| serving.next_proposal + self.tuning.tick * windows as u32)
     }
 
-    pub(super) fn start_serving_if_elected(&mut self, io: &HostContext<D>) {
+    pub(super) fn start_serving_if_elected(&mut self, now: Now, own: Option<Slowness>) {
         let term = self.raft.term();
         if let Lifecycle::Following(state) = &self.lifecycle
             && self.raft.role() == StateRole::Leader
@@ -64,7 +65,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         {
             let staying = state.membership.voters().filter(|&id| Some(id) != state.membership.leaving);
             let level = staying.filter(|&id| id != self.id && self.raft.matched(id) == state.applied.index);
-            if let Some(successor) = self.slowness.successor_of_winner(term, io.slowness, level) {
+            if let Some(successor) = self.slowness.successor_of_winner(term, own, level) {
                 tracing::info!(group = %self.group, to = %successor.node, "elected, but handing over to a quicker node");
                 self.raft.transfer_leader(successor);
             }
@@ -72,34 +73,34 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 return;
             }
             tracing::info!(group = %self.group, term, "leading");
-            self.lifecycle.transition(|it| it.lead(io.now, Serving::new(io.now, self.group, self.id, term)));
+            self.lifecycle.transition(|it| it.lead(now, Serving::new(now, self.group, self.id, term)));
         }
     }
 
-    pub(super) fn stop_serving_if_deposed(&mut self, io: &HostContext<D>) {
+    pub(super) fn stop_serving_if_deposed(&mut self, now: Now) {
         let raft = &self.raft;
         if self
             .lifecycle
             .serving()
             .is_some_and(|it| raft.role() != StateRole::Leader || raft.term() != it.term)
         {
-            self.stop_serving(io);
+            self.stop_serving(now);
         }
     }
 
-    pub fn learn_term(&mut self, io: &HostContext<D>, term: u64) {
+    pub fn learn_term(&mut self, now: Now, term: u64) {
         if self.is_serving() && term > self.raft.term() {
             self.raft.step_down(term);
-            self.stop_serving(io);
+            self.stop_serving(now);
             // The followers know nothing of this term, and would wait out their election timeout.
-            self.election.campaign_eagerly(io);
+            self.election.campaign_eagerly();
         }
     }
 
-    pub(super) fn stop_serving(&mut self, io: &HostContext<D>) {
+    pub(super) fn stop_serving(&mut self, now: Now) {
         if self.is_serving() {
             tracing::info!(group = %self.group, "no longer leading");
-            self.lifecycle.transition(|it| it.step_down(io.now));
+            self.lifecycle.transition(|it| it.step_down(now));
         }
     }
 
@@ -112,25 +113,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.leadership(self.id, &self.raft, now)
     }
 
-    pub(super) fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
-        self.leadership(io.now).is_some_and(|it| it.is_alive(member))
-    }
-
-    pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
+    pub fn take_order(&mut self, io: &mut HostParts, order: GroupChange) {
         // It may wait long for a witness, and must not hold up a move meanwhile.
         if let ChangeKind::Witnesses { from, to } = order.step {
             return self.witnessing.take_order(io.now, from, to);
         }
-        self.stop_serving_if_deposed(io);
+        self.stop_serving_if_deposed(io.now);
         self.lifecycle.serving_mut().into_iter().for_each(|it| it.mover.take_order(io.now, order));
         self.tick_moves(io);
     }
 
-    pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
-        self.stop_serving_if_deposed(io);
+    pub(super) fn tick_moves(&mut self, io: &mut HostParts) {
+        self.stop_serving_if_deposed(io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
         let Serving { mover, heard, .. } = &mut **serving;
-        match mover.next_step(io, (&self.raft, state), heard) {
+        let peers = (&mut io.outbox, &mut io.draws);
+        match mover.next_step(io.now, io.condition.is_stopping(), peers, (&self.raft, state), heard) {
             Some(MoveStep::Propose(change)) => {
                 if matches!(change, GroupEntry::Promote(_)) {
                     // The next learner needs a newer checkpoint than the one that this learner has fetched.
@@ -147,8 +145,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Empty unless it serves.
-    pub fn slow_voters(&self, io: &HostContext<D>) -> Vec<NodeId> {
-        let leader = self.leadership(io.now).zip(io.slowness);
-        leader.map_or_else(Vec::new, |(leader, own)| self.slowness.slow_voters(&leader, own))
+    pub fn slow_voters(&self, now: Now, own: Slowness) -> Vec<NodeId> {
+        self.leadership(now).map_or_else(Vec::new, |leader| self.slowness.slow_voters(&leader, own))
     }
 }

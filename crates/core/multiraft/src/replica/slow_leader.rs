@@ -20,15 +20,15 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, ops::Range, time::Duration};
 
-use rand::seq::IndexedRandom;
+use rand::{Rng, seq::IndexedRandom};
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::{LOG_SLOW_AFTER, LOG_SLOW_FOR};
-use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, Slowness};
+use tollgate_topology::{GroupId, NodeId, Now, OwnSlowness, ReplicaId, Slowness};
 
 use super::leadership::Leadership;
+use crate::disk::Disk;
 use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LEADER_MEMORY};
 use crate::timeouts::{LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
-use crate::{disk::Disk, io::HostContext};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
 /// leaderships move only for a difference of this much.
@@ -166,19 +166,20 @@ impl MemberSlowness {
     /// Returns whether a `leader` must step down because of its link.
     pub fn tick_link<D: Disk>(
         &mut self,
-        io: &HostContext<D>,
+        now: Now,
+        own: Option<OwnSlowness>,
         group: GroupId,
         leader: Option<Leadership<D>>,
     ) -> bool {
-        let Some((leader, own)) = leader.zip(io.slowness).filter(|_| io.has_bad_link) else {
+        let Some((leader, own)) = leader.zip(own.filter(|it| it.has_bad_link)) else {
             self.bad_link_since = None;
             return false;
         };
-        let must_step_down = io.now >= *self.bad_link_since.get_or_insert(io.now) + LEAD_ON_BAD_LINK_FOR
-            && self.stepped_down_at.is_none_or(|then| io.now >= then + SLOW_LEADER_MEMORY)
-            && !self.quicker_followers(group, &leader, own).is_empty();
+        let must_step_down = now >= *self.bad_link_since.get_or_insert(now) + LEAD_ON_BAD_LINK_FOR
+            && self.stepped_down_at.is_none_or(|then| now >= then + SLOW_LEADER_MEMORY)
+            && !self.quicker_followers(group, &leader, own.stated).is_empty();
         if must_step_down {
-            self.stepped_down_at = Some(io.now);
+            self.stepped_down_at = Some(now);
         }
         must_step_down
     }
@@ -186,14 +187,16 @@ impl MemberSlowness {
     /// Returns the follower to which a `leader` should now hand over.
     pub fn tick<D: Disk>(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        own: Option<OwnSlowness>,
+        random: &mut impl Rng,
         group: GroupId,
         leader: Option<Leadership<D>>,
     ) -> Option<ReplicaId> {
-        let leader = leader.zip(io.slowness);
-        self.expire(io.now, leader.as_ref().map(|&(_, own)| own));
+        let leader = leader.zip(own);
+        self.expire(now, leader.as_ref().map(|(_, own)| own.stated));
         // A spell that is over is no reason to leave, though it is still one to be given nothing.
-        let leader = leader.map(|(leader, stated)| (leader, io.present_slowness.unwrap_or(stated)));
+        let leader = leader.map(|(leader, own)| (leader, own.present));
         let mut successors =
             leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
         let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {
@@ -201,19 +204,18 @@ impl MemberSlowness {
             return None;
         };
         let quickest = successors.iter().filter_map(|it| self.expected(it.node)).min()?;
-        let due = *self.slower_since.get_or_insert(io.now) + time_to_be_sure(own.into(), quickest.into());
-        if io.now < due || leader.raft.is_changing() {
+        let due = *self.slower_since.get_or_insert(now) + time_to_be_sure(own.into(), quickest.into());
+        if now < due || leader.raft.is_changing() {
             return None;
         }
         // A follower that falls behind for a moment does not restart the wait, since a starved leader sees many such moments.
         successors.retain(|&id| leader.is_answering(id) && leader.is_caught_up(id));
         // The choice is random, so that a node with many shards does not give them all to one other.
-        let successor = *successors.choose(&mut io.random)?;
+        let successor = *successors.choose(random)?;
         let (own_us, its_us) = (own.0, self.expected(successor.node).map(|it| it.0));
         tracing::info!(%group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
         reached("slowness: leadership handed over");
-        self.slower_since = Some(io.now + HAND_OVER_AGAIN_AFTER - HAND_OVER_AFTER);
-        io.slow_handovers += 1;
+        self.slower_since = Some(now + HAND_OVER_AGAIN_AFTER - HAND_OVER_AFTER);
         Some(successor)
     }
 

@@ -17,7 +17,7 @@ use tollgate_topology::{GroupId, NodeId, Now, ReplicaId};
 use super::checkpoint::pace;
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, Piece};
-use crate::io::HostContext;
+use crate::io::{DiskRoom, Draws};
 use crate::lineage::{HistoryEnd, Lineage};
 use crate::piece_chain::{PieceChain, contents_of};
 use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
@@ -29,8 +29,11 @@ const URGENT_WINDOW: usize = 4;
 pub(crate) const URGENT: &[u8] = b"!";
 
 /// Fetches a replica's snapshots, one at a time.
-pub(crate) struct Fetcher<M> {
+pub(crate) struct Fetcher<M, D> {
     group: GroupId,
+    disk: D,
+    /// The limit on a fetch that is not urgent.
+    bytes_per_s: u64,
     fetch: Option<Fetch<M>>,
     trial: Option<Trial>,
     /// An urgent fetch has had to give way to another group's, and no snapshot has been installed since.
@@ -151,13 +154,9 @@ impl<M> Fetch<M> {
     }
 }
 
-fn room_for_snapshots<D: Disk>(io: &HostContext<D>) -> u64 {
-    io.snapshot_room.unwrap_or(if io.is_disk_full { 0 } else { u64::MAX })
-}
-
-impl<M: StateMachine> Fetcher<M> {
-    pub(super) fn new(group: GroupId) -> Self {
-        Self { group, fetch: None, trial: None, was_displaced: false }
+impl<M: StateMachine, D: Disk> Fetcher<M, D> {
+    pub(super) fn new(group: GroupId, disk: D, bytes_per_s: u64) -> Self {
+        Self { group, disk, bytes_per_s, fetch: None, trial: None, was_displaced: false }
     }
 
     /// `None` unless a fetch is under way.
@@ -210,44 +209,47 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     /// Returns whether a fetch could begin.
-    pub(super) fn hear_offer<D: Disk>(
+    pub(super) fn hear_offer(
         &mut self,
-        io: &HostContext<D>,
+        now: Now,
+        room: &DiskRoom,
         sender: ReplicaId,
         header: &CheckpointHeader,
     ) -> bool {
         if let Some(fetch) = self.fetch.as_mut()
             && (fetch.sender, fetch.header.position) == (sender, header.position)
         {
-            fetch.last_offer = io.now;
+            fetch.last_offer = now;
         }
         // The old sender may have died, and the new leader may need this replica for its majority.
         if self
             .fetch
             .as_ref()
-            .is_some_and(|it| it.sender != sender && it.is_stalled(io.now, SWITCH_SENDER_AFTER))
+            .is_some_and(|it| it.sender != sender && it.is_stalled(now, SWITCH_SENDER_AFTER))
         {
             reached("snapshot: turned to another sender");
-            self.abandon(io);
+            self.abandon();
         }
-        self.fetch.is_none() && room_for_snapshots(io) > 0
+        self.fetch.is_none() && room.left() > 0
     }
 
     /// `machine` is empty. The disk must have no other unfinished checkpoint of the group.
-    pub(super) fn begin<D: Disk>(
+    pub(super) fn begin(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        draws: &mut Draws,
+        room: &mut DiskRoom,
         sender: ReplicaId,
         header: CheckpointHeader,
         machine: M,
     ) {
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
-        let fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
-        io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
+        let fetch = Fetch::new(sender, header, machine, draws.author(), draws.token(), now);
+        self.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
         let fetch = self.fetch.insert(fetch);
         if let Some(Trial { sender, index, read: read @ Some(_), .. }) = self.trial.take() {
-            fetch.asked.extend(fetch.next.take().map(|first| AskedPiece::new(first, io.now)));
-            self.take_piece(io, (sender, index, Cursor::State(0)), read);
+            fetch.asked.extend(fetch.next.take().map(|first| AskedPiece::new(first, now)));
+            self.take_piece(now, room, (sender, index, Cursor::State(0)), read);
         }
     }
 
@@ -261,55 +263,56 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     /// The pieces to ask for now: their sender, its checkpoint's index and their cursors.
-    pub(super) fn poll<D>(&mut self, io: &HostContext<D>) -> Option<(ReplicaId, u64, Vec<Cursor>)> {
+    pub(super) fn poll(&mut self, now: Now) -> Option<(ReplicaId, u64, Vec<Cursor>)> {
         let fetch = self.fetch.as_mut()?;
-        while fetch.last_piece <= io.now
+        while fetch.last_piece <= now
             && fetch.has_room()
             && let Some(cursor) = fetch.next.take()
         {
-            fetch.asked.push(AskedPiece::new(cursor, io.now));
+            fetch.asked.push(AskedPiece::new(cursor, now));
             if let Cursor::Page(number) = cursor {
                 fetch.next = Some(fetch.header.cursor_at_page(number + 1));
             }
         }
         let (sender, index, mut due) = (fetch.sender, fetch.header.position.index, Vec::new());
-        for piece in fetch.asked.iter_mut().filter(|it| it.ask_at <= io.now) {
-            piece.ask_at = io.now + fetch.patience;
+        for piece in fetch.asked.iter_mut().filter(|it| it.ask_at <= now) {
+            piece.ask_at = now + fetch.patience;
             due.push(piece.cursor);
         }
         Some((sender, index, due))
     }
 
-    pub(super) fn tick<D: Disk>(&mut self, io: &HostContext<D>, lacks_room: bool) {
-        self.trial.take_if(|it| io.now > it.until);
+    pub(super) fn tick(&mut self, now: Now, lacks_room: bool) {
+        self.trial.take_if(|it| now > it.until);
         let must_stop = |it: &Fetch<M>| lacks_room && !it.is_urgent && !it.is_installing;
-        if self.fetch.as_ref().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
-            self.abandon(io);
+        if self.fetch.as_ref().is_some_and(|it| it.has_timed_out(now) || must_stop(it)) {
+            self.abandon();
         }
     }
 
-    pub(super) fn give_way<D: Disk>(&mut self, io: &HostContext<D>) {
+    pub(super) fn give_way(&mut self) {
         self.was_displaced |= self.is_urgent();
-        self.abandon(io);
+        self.abandon();
     }
 
-    pub(super) fn take_piece<D: Disk>(
+    pub(super) fn take_piece(
         &mut self,
-        io: &mut HostContext<D>,
+        now: Now,
+        room: &mut DiskRoom,
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
         if let Some(trial) = &mut self.trial
             && (trial.sender, trial.index, Cursor::State(0)) == (from, index, cursor)
         {
-            (trial.read, trial.until) = (read, io.now + FETCH_TIMEOUT / 2);
+            (trial.read, trial.until) = (read, now + FETCH_TIMEOUT / 2);
             return;
         }
         let Some(fetch) = self.fetch.as_mut() else { return };
         if !fetch.awaits(from, index, cursor) {
             return;
         }
-        let Some((piece, next)) = read else { return self.abandon(io) };
+        let Some((piece, next)) = read else { return self.abandon() };
         let bytes = match &piece {
             Piece::State(state) => contents_of(state).len(),
             Piece::Page(_, page) => page.len(),
@@ -318,36 +321,36 @@ impl<M: StateMachine> Fetcher<M> {
         // However urgent the snapshot is, a node whose disk fills up exits, and takes all its replicas with it.
         // The lane may only have used its share until the next measurement, so the piece is asked for again. If no room
         // comes, the fetch times out.
-        let Some(room) = room_for_snapshots(io).checked_sub(bytes as u64) else {
+        if room.left() < bytes as u64 {
             reached("snapshot: did not fit on the disk");
-            if room_for_snapshots(io) > 0 {
+            if room.left() > 0 {
                 tracing::warn!(group = %self.group, fetched = fetch.bytes, "the disk has no room for a snapshot");
             }
-            io.snapshot_room = io.snapshot_room.and(Some(0));
+            room.take(room.left());
             fetch.is_out_of_room = true;
             return;
-        };
+        }
         if let Piece::State(state) = &piece {
             if !fetch.chain.accepts(state) {
                 reached("snapshot: a piece was of another checkpoint");
-                return self.abandon(io);
+                return self.abandon();
             }
             fetch.machine.restore_piece(fetch.lineage.take_from(contents_of(state)));
         }
-        io.snapshot_room = io.snapshot_room.and(Some(room));
+        room.take(bytes as u64);
         fetch.is_out_of_room = false;
-        let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
-        fetch.last_piece = (fetch.last_piece + rest).max(io.now);
+        let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, self.bytes_per_s) };
+        fetch.last_piece = (fetch.last_piece + rest).max(now);
         fetch.bytes += bytes as u64;
         for arrived in fetch.asked.extract_if(.., |it| it.cursor == cursor) {
-            fetch.patience = (2 * (io.now - arrived.since)).clamp(ASK_AGAIN_AFTER, FETCH_TIMEOUT / 2);
+            fetch.patience = (2 * (now - arrived.since)).clamp(ASK_AGAIN_AFTER, FETCH_TIMEOUT / 2);
         }
         fetch.unwritten += 1;
         if !matches!(cursor, Cursor::Page(_)) {
             fetch.next = next;
         }
         let (group, token) = (self.group, fetch.token);
-        io.disk.submit(match piece {
+        self.disk.submit(match piece {
             Piece::History(rows) => DiskJob::WriteRows { group, author: fetch.author, rows, token },
             piece => DiskJob::WritePiece { group, piece, token },
         });
@@ -372,9 +375,9 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     /// Has the disk put the complete snapshot in place of the old checkpoint.
-    pub(super) fn begin_install(&mut self, disk: &impl Disk) {
+    pub(super) fn begin_install(&mut self) {
         let fetch = self.fetch.as_mut().expect("it is complete");
-        disk.submit(DiskJob::FinishCheckpoint { group: self.group, token: fetch.token });
+        self.disk.submit(DiskJob::FinishCheckpoint { group: self.group, token: fetch.token });
         fetch.is_installing = true;
     }
 
@@ -386,18 +389,18 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     /// After a restart the sender may have another checkpoint at the same index, cut into other pieces.
-    pub(super) fn abandon_from<D: Disk>(&mut self, io: &HostContext<D>, restarted: NodeId) {
+    pub(super) fn abandon_from(&mut self, restarted: NodeId) {
         self.trial.take_if(|it| it.sender.node == restarted);
         if self.fetch.as_ref().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
             reached("snapshot: the sender restarted");
-            self.abandon(io);
+            self.abandon();
         }
     }
 
-    pub(super) fn abandon<D: Disk>(&mut self, io: &HostContext<D>) {
+    pub(super) fn abandon(&mut self) {
         if self.fetch.take().is_some() {
             reached("snapshot: abandoned");
-            io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
+            self.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
     }
 }

@@ -1,10 +1,11 @@
 //! What a replica says of itself.
 
-use tollgate_topology::{GroupId, LogHash, Membership, Route};
+use tollgate_topology::{GroupId, LogHash, Membership, Now, Route};
 
 use super::{Lifecycle, Replica};
 use crate::disk::Disk;
-use crate::io::HostContext;
+use crate::io::LogWriter;
+use crate::witnessing::Contacts;
 use crate::{StateMachine, WitnessingStatus};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -67,7 +68,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
-    pub fn status(&self, io: &HostContext<D>) -> ReplicaStatus {
+    pub fn status(&self, now: Now, log: &LogWriter, witnesses: &Contacts) -> ReplicaStatus {
         let (applied, last_index) = (self.raft.applied_index(), self.raft.last_index());
         let phase = match self.fetcher.bytes() {
             _ if !self.has_joined() => Phase::Starting,
@@ -92,8 +93,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             lag,
             has_caught_up: self.witnessing.startup().has_caught_up() && !self.has_forked(),
             has_forked: self.has_forked(),
-            is_hung: self.disk_watch.is_hung(io),
-            witnessing: self.witnessing_status(io),
+            is_hung: self.disk_watch.is_hung(now, log.synced()),
+            witnessing: self.state().map(|state| self.witnessing.status((witnesses, now), &self.raft, state)),
         }
     }
 }

@@ -8,24 +8,20 @@ use tollgate_topology::{Now, ReplicaId, WitnessId};
 use tollgate_witness_rules::WitnessStart;
 
 use super::Replica;
+use crate::StateMachine;
 use crate::codec::encode;
 use crate::disk::Disk;
 use crate::group_entry::GroupEntry;
-use crate::io::HostContext;
-use crate::message::{MessageBody, Payload};
+use crate::io::HostParts;
+use crate::message::Payload;
 use crate::timeouts::ALIVE_FOR;
-use crate::witnessing::{Answer, LogView};
-use crate::{StateMachine, WitnessingStatus};
+use crate::witnessing::{Answer, Contacts, LogView};
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub fn take_mark_answer(&mut self, io: &mut HostContext<D>, answer: Answer) {
+    pub fn take_mark_answer(&mut self, now: Now, witnesses: &mut Contacts, answer: Answer) {
         if !self.is_removed() && !self.has_forked() {
-            self.witnessing.take_answer(
-                (&mut io.witnesses, io.now),
-                (&mut self.raft, self.lifecycle.state()),
-                answer,
-            );
-            self.stop_serving_if_deposed(io);
+            self.witnessing.take_answer((witnesses, now), (&mut self.raft, self.lifecycle.state()), answer);
+            self.stop_serving_if_deposed(now);
         }
     }
 
@@ -42,7 +38,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// The leader may be cut off from a witness that has restarted, which counts for nothing until a roster names it.
-    fn tell_of_witness_starts(&self, io: &mut HostContext<D>) {
+    fn tell_of_witness_starts(&self, io: &mut HostParts) {
         let leader = self.raft.leader().filter(|&id| id != self.id && io.format.uses(26));
         let Some((leader, roster)) = leader.zip(self.state().map(|it| &it.roster)) else { return };
         let serving = roster.ids().filter_map(|id| io.witnesses.serving(io.now, id));
@@ -60,15 +56,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
     }
 
-    pub(super) fn poll_witnessing(&mut self, io: &mut HostContext<D>) {
-        self.witnessing.poll((&mut io.witnesses, io.now), (&mut self.raft, self.lifecycle.state()));
-    }
-
-    pub(super) fn tick_witnessing(&mut self, io: &mut HostContext<D>) {
+    pub(super) fn tick_witnessing(&mut self, io: &mut HostParts) {
         let (witnessing, contacts) = (&mut self.witnessing, &mut io.witnesses);
         // A replica that cannot campaign never forgets a dead leader.
         let has_leader =
-            self.raft.leader().is_some() && self.raft.election_elapsed() <= io.tuning.election_ticks;
+            self.raft.leader().is_some() && self.raft.election_elapsed() <= self.tuning.election_ticks;
         witnessing.tick((contacts, io.now), (&mut self.raft, self.lifecycle.state()), has_leader);
         let must_give_way = match self.raft.role() {
             StateRole::Leader => {
@@ -84,54 +76,50 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reached("witnesses: a leader or candidate gave way");
             self.raft.step_down(self.raft.term());
         }
-        self.stop_serving_if_deposed(io);
-        self.propose_roster(io);
+        self.stop_serving_if_deposed(io.now);
+        self.propose_roster(io.now, &mut io.witnesses);
         self.tell_of_witness_starts(io);
         self.ask_partners(io, has_leader);
-        self.try_join(io);
-    }
-
-    pub(super) fn witnessing_status(&self, io: &HostContext<D>) -> Option<WitnessingStatus> {
-        Some(self.witnessing.status((&io.witnesses, io.now), &self.raft, self.state()?))
+        self.try_join();
     }
 
     /// Called when the host takes a new abandonment. The witnesses that are left may never have seen this leader's seals.
-    pub fn stand_again_if_witnesses_are_few(&mut self, io: &HostContext<D>) {
+    pub fn stand_again_if_witnesses_are_few(&mut self, now: Now, witnesses: &Contacts) {
         let log = LogView::of(&self.raft, self.lifecycle.state());
         if let Some(log) = log
-            && self.witnessing.note_abandonment(&io.witnesses, &log)
+            && self.witnessing.note_abandonment(witnesses, &log)
             && self.raft.role() == StateRole::Leader
             && !planted(Bug::LeadThroughAbandon)
         {
             self.raft.step_down(self.raft.term());
-            self.stop_serving(io);
+            self.stop_serving(now);
         }
     }
 
     /// Whether a leader has yet to compare its state with the archive, which is the second line against old disks on its witnesses.
     /// It names their new starts only after that, so a successor must compare too.
-    pub(super) fn awaits_archive(&mut self, io: &HostContext<D>) -> bool {
+    pub(super) fn awaits_archive(&mut self, witnesses: &Contacts) -> bool {
         let is_serving = self.is_serving();
         self.state_mut().filter(|_| is_serving).is_some_and(|state| {
-            let doubts = io.witnesses.have_most_restarted(&state.roster);
-            !state.machine.check_archive(doubts.then(|| io.witnesses.last_incarnations(&state.roster)))
+            let doubts = witnesses.have_most_restarted(&state.roster);
+            !state.machine.check_archive(doubts.then(|| witnesses.last_incarnations(&state.roster)))
         })
     }
 
     /// Whether a leader should refuse requests. Slow witnesses get the time of two of their answers more, since a mark may
     /// wait for the sync that is under way before its own.
-    pub(super) fn are_witnesses_overdue(&self, io: &HostContext<D>) -> bool {
+    pub(super) fn are_witnesses_overdue(&self, now: Now, witnesses: &Contacts) -> bool {
         let was_stalled = |at| self.witnessing.stalled_by(at).is_some();
-        was_stalled(io.now) && was_stalled(io.now.saturating_sub(2 * io.witnesses.usual_delay()))
+        was_stalled(now) && was_stalled(now.saturating_sub(2 * witnesses.usual_delay()))
     }
 
-    fn propose_roster(&mut self, io: &mut HostContext<D>) {
-        let hears_every_voter = self.other_voters().all(|voter| self.is_alive(io, voter));
-        let may_propose = self.is_serving() && !self.raft.is_changing() && !self.awaits_archive(io);
+    fn propose_roster(&mut self, now: Now, witnesses: &mut Contacts) {
+        let hears_every_voter =
+            self.other_voters().all(|voter| self.leadership(now).is_some_and(|it| it.is_alive(voter)));
+        let may_propose = self.is_serving() && !self.raft.is_changing() && !self.awaits_archive(witnesses);
         let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
         if let Some(log) = log
-            && let Some(seats) =
-                self.witnessing.next_seats((&mut io.witnesses, io.now), &log, hears_every_voter)
+            && let Some(seats) = self.witnessing.next_seats((witnesses, now), &log, hears_every_voter)
         {
             tracing::info!(group = %self.group, ?seats, "proposing a roster");
             self.raft
@@ -148,10 +136,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Asks at the start, and whenever there is no leader. The answers also tell of commits that no leader is left to announce, and
     /// nodes outside the group tell if it has moved on.
-    fn ask_partners(&mut self, io: &mut HostContext<D>, has_leader: bool) {
-        let (is_silent, mut asked) = (self.is_silent(io), BTreeSet::from_iter(self.awaited_members()));
+    fn ask_partners(&mut self, io: &mut HostParts, has_leader: bool) {
+        let (is_silent, mut asked) =
+            (self.is_silent(&io.standing), BTreeSet::from_iter(self.awaited_members()));
         let startup = self.witnessing.startup_mut();
-        if is_silent || !startup.tick(io.tuning.tick) {
+        if is_silent || !startup.tick(self.tuning.tick) {
             return;
         }
         let request =
@@ -164,15 +153,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !has_leader {
             let members = self.newest_membership();
             asked.extend(members.members.iter().map(|it| it.id).filter(|&id| id != self.id));
-            for node in Vec::from_iter(io.non_members.iter().copied().filter(|&it| members.on(it).is_none()))
-            {
-                io.send(node, self.group, MessageBody::MembershipQuery);
-            }
+            io.outbox.ask_non_members(io.now, self.group, members);
         }
         asked.into_iter().for_each(|id| self.send_once_saved(io, id, request.clone()));
     }
 
-    pub(super) fn try_join(&mut self, io: &HostContext<D>) {
+    pub(super) fn try_join(&mut self) {
         let members = self.newest_membership();
         let have_voters_answered = members.includes(self.id)
             && self.awaited_members().all(|id| members.voters().all(|voter| voter != id));
@@ -187,7 +173,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !have_voters_answered {
             reached("witnesses: a replica started without a partner");
             // The wait has used up an election timeout. A partner that already stands gets the time to ask once more.
-            self.election.shorten_wait_to(&mut self.raft, 3 * io.tuning.heartbeat_ticks);
+            self.election.shorten_wait_to(&mut self.raft, 3 * self.tuning.heartbeat_ticks);
         }
     }
 }

@@ -12,7 +12,6 @@
 
 mod canvass;
 mod contacts;
-mod earlier_starts;
 mod fence;
 mod log_view;
 mod marker;
@@ -30,7 +29,6 @@ use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet, WitnessStart};
 
 pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
-pub(crate) use self::earlier_starts::EarlierStarts;
 use self::fence::Fence;
 pub(crate) use self::log_view::LogView;
 use self::marker::{Marker, Progress};

@@ -1,0 +1,115 @@
+//! The condition of the node: whether it is fit to lead, and how much room its disk has.
+
+use std::time::Duration;
+
+use tollgate_topology::{Now, OwnSlowness, Slowness};
+
+#[derive(Default)]
+pub(crate) struct NodeCondition {
+    next_tick: Now,
+    missed_ticks: usize,
+    slowness: Option<OwnSlowness>,
+    is_stopping: bool,
+    holds_proposals: bool,
+}
+
+impl NodeCondition {
+    pub fn new(now: Now) -> Self {
+        Self { next_tick: now, ..Self::default() }
+    }
+
+    /// Returns whether a tick is due. Ticks that were missed are only counted: after a pause, a follower first listens for its leader.
+    /// A small delay is made up, or a busy lane, which polls once a round, would stretch every timeout.
+    pub fn begin_tick(&mut self, now: Now, tick: Duration) -> bool {
+        let is_due = now >= self.next_tick;
+        if is_due {
+            self.missed_ticks = (now - self.next_tick).div_duration_f32(tick) as usize;
+            self.next_tick = (self.next_tick + tick).max(now + tick / 2);
+        }
+        is_due
+    }
+
+    pub fn next_tick(&self) -> Now {
+        self.next_tick
+    }
+
+    /// How many ticks were missed before the present one.
+    pub fn missed_ticks(&self) -> usize {
+        self.missed_ticks
+    }
+
+    pub fn set_slowness(&mut self, slowness: Option<OwnSlowness>) {
+        self.slowness = slowness;
+    }
+
+    /// `None` until the node has measured itself. Until then no slow leader hands over to it.
+    pub fn slowness(&self) -> Option<OwnSlowness> {
+        self.slowness
+    }
+
+    pub fn stated_slowness(&self) -> Option<Slowness> {
+        self.slowness.map(|it| it.stated)
+    }
+
+    pub fn begin_to_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Whether the node is about to stop, and wants to lead nothing.
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    pub fn hold_proposals(&mut self, holds: bool) {
+        self.holds_proposals = holds;
+    }
+
+    pub fn holds_proposals(&self) -> bool {
+        self.holds_proposals
+    }
+}
+
+/// What the disk has left for this lane's snapshots, until it is measured again.
+#[derive(Default)]
+pub(crate) struct DiskRoom {
+    is_full: bool,
+    /// While this is unknown, snapshots may write nothing below the reserve.
+    snapshot_bytes: Option<u64>,
+}
+
+impl DiskRoom {
+    pub fn new(is_full: bool, snapshot_bytes: Option<u64>) -> Self {
+        Self { is_full, snapshot_bytes }
+    }
+
+    /// Whether the disk is below its reserve.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// How many more bytes snapshots may write.
+    pub fn left(&self) -> u64 {
+        self.snapshot_bytes.unwrap_or(if self.is_full { 0 } else { u64::MAX })
+    }
+
+    pub fn take(&mut self, bytes: u64) {
+        self.snapshot_bytes = self.snapshot_bytes.map(|left| left.saturating_sub(bytes));
+    }
+}
+
+#[test]
+fn a_short_delay_is_made_up_and_a_pause_is_only_counted() {
+    let (mut node, ms) = (NodeCondition::new(Now::ZERO), Duration::from_millis);
+    let mut poll = |at| (node.begin_tick(ms(at), ms(10)), node.missed_ticks(), node.next_tick().as_millis());
+    assert_eq!([3, 9, 75].map(&mut poll), [(true, 0, 10), (false, 0, 10), (true, 6, 80)]);
+}
+
+#[test]
+fn snapshots_use_up_only_room_that_is_known() {
+    let left = [(false, None), (true, None), (true, Some(9)), (false, Some(3))].map(|(is_full, bytes)| {
+        let mut room = DiskRoom::new(is_full, bytes);
+        room.take(4);
+        room.left()
+    });
+    assert_eq!(left, [u64::MAX, 0, 5, 0]);
+}
