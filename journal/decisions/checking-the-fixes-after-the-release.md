@@ -45,7 +45,7 @@ We ran 100,000 new seeds, on three builds. Two failed.
 
 ## Mended scripts
 
-Fixes had made the set-ups of eight scripts stale. [A patch](../script-patches/stale-set-ups.patch) mends them, on top of the older ones in its folder, and [another](../script-patches/stricter-refund.patch) tightens a check of a refusal.
+Fixes had made the set-ups of eight scripts stale. A patch mends them, on top of the older ones in its folder, and another tightens a check of a refusal.
 A second reader (a model) found every fault kept. Only contracts7 has a weaker verdict, and a new case keeps the old one. Two of the mended scripts have not been shown to fail on a faulty build.
 
-[The scripts of some later finds](../script-patches/open-finds.patch) are kept too, as their testers wrote them.
+The patches, and the scripts of some later finds, are in `journal/script-patches` at deabbc1e.

@@ -20,4 +20,4 @@ So a payer's covered coin that was no refund also stops the refunds and the `rec
 
 We did not give clients the covered coins themselves, since a token for one owner would then see those of others.
 
-The tester's script needed [a patch](../script-patches/refunds-after-a-restore.patch), to shorten the wait after the restore and to bear a refusal. It then shows 1,000 for two payments of 250 before the fix, and 500 after.
+The tester's script needed a patch, to shorten the wait after the restore and to bear a refusal. It then shows 1,000 for two payments of 250 before the fix, and 500 after.

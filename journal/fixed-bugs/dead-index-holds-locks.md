@@ -16,4 +16,4 @@ Locks were freed by the timeout for idle transactions, and a backend that waits 
 
 Rows go as the arrays of one `INSERT`, which the server reads while it is idle. Sessions also set the server's TCP timeouts, for a client that stops reading, and a limit on waits for locks. The TCP timeouts alone would have missed a process that is paused.
 
-The tester's script waited for a `COPY`, which no longer comes. [Its patch](../script-patches/index6.patch) cuts the link halfway through a large statement instead. Our first patch also took a moment between two statements, which a second reader (a model) found too weak.
+The tester's script waited for a `COPY`, which no longer comes. Its patch cuts the link halfway through a large statement instead. Our first patch also took a moment between two statements, which a second reader (a model) found too weak.

@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed. At 3 Mbit/s or less, [the first moments can still cost over 10 s](../open-bugs/claims-queue-on-narrow-links.md#one-narrow-node).
 - **Found by:** two independent testers of the core (models).
-- **Test:** `test_a_node_with_a_narrow_link_gives_way` in `scenes/`, `a_leader_with_a_bad_link_steps_down_if_its_handover_fails` in the simulator, and `a_node_finds_its_link_bad_while_that_is_full` in the mesh.
+- **Test:** `a_node_with_a_narrow_link_gives_way` on real processes, `a_leader_with_a_bad_link_steps_down_if_its_handover_fails` in the simulator, and `a_node_finds_its_link_bad_while_that_is_full` in the mesh.
 - **Cost:** Four probes a second to each partner. A node whose links were all full, as while it caught up, is given no leadership for 30 s. A leader that steps down may be needed after all, and its shard then pauses for 3 s, at most once in 20 s.
 
 ## How it showed

@@ -29,4 +29,4 @@ It still trusts that a disk which reaches the proof is its node's newest.
 
 ## The script again
 
-As it stood, it passed four times without setting its scene: the command no longer ends early, and after the 40 s that the script then waits, the old nodes acked nothing. [With a shorter wait](../script-patches/suspects7.patch) they acked 23 and 9 payments. Both times the upgrade refused, and after `--cancel` the old release had every one.
+As it stood, it passed four times without setting its scene: the command no longer ends early, and after the 40 s that the script then waits, the old nodes acked nothing. With a shorter wait they acked 23 and 9 payments. Both times the upgrade refused, and after `--cancel` the old release had every one.

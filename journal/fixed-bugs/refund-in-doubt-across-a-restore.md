@@ -9,5 +9,5 @@ Refunds waited until the last lost payment had expired. A refund that was signed
 
 Nodes now add the longest lifetime to the expiry that they name. That expiry is never before the restore's plan, so the sum covers whatever the old cluster could have accepted.
 
-The tester's script then gave no verdict, since it waited 90 s for the second refund, and its cluster allowed lifetimes of an hour. [Its patch](../script-patches/refunds-after-a-restore.patch) sets `max_lifetime_s` to the 60 s that its payments live, and waits longer.
+The tester's script then gave no verdict, since it waited 90 s for the second refund, and its cluster allowed lifetimes of an hour. Its patch sets `max_lifetime_s` to the 60 s that its payments live, and waits longer.
 It then shows 500 for 250 on 1.0.0. With the fix, the second refund comes about 75 s after the restore, the first has expired, and 250 goes back.

@@ -97,6 +97,6 @@ The failing test shows 3 to 42 such refusals in each of six seeds. Without its h
 ## One narrow node
 
 A node with a narrow link [gives up its leaderships](../fixed-bugs/node-with-a-bad-link-keeps-leading.md). But it needs seconds to be sure, and its followers then wait for the entries that it had queued.
-In the scene `narrow_node_keeps_leading` with `KBIT=3000`, 75 of 15,000 payments waited for up to 10.5 s. With 2200, 278 waited for up to 11.9 s. That is too close to the limit for a test that must fail.
+In the setting of `a_node_with_a_narrow_link_gives_way` with 3000 kbit/s, 75 of 15,000 payments waited for up to 10.5 s. With 2200, 278 waited for up to 11.9 s. That is too close to the limit for a test that must fail.
 
 With [the fix for copies on slow disks](rivals-on-slow-disks.md#copies-at-a-new-leader), `overload-links` ran once more, while other programs took 38% of its cores. Nobody was told `no_majority` late. But a claim lasted 10.3 s, and five valid spends were told `input_held` after 10 s.

@@ -1,7 +1,7 @@
 # A step of the wall clock makes a node refuse statuses for a moment
 
 - **Outcome:** Traced, and not fixed. A fix of ours caused it.
-- **Test:** The scene `clock_step_refuses_statuses`, which is expected to fail.
+- **Test:** `a_node_tells_the_status_of_an_acked_payment_while_its_clock_steps_ahead`, which is expected to fail.
 - **Still open:** When a node's wall clock steps ahead by more than about 4 s, the node tells every token `no_majority` until its next renewal, up to a quarter of a second later. That breaks P4b and P7. No answer is wrong.
 
 ## How it showed

@@ -60,13 +60,19 @@ class Cluster:
 
 
 def free_first_port() -> int:
-    """Three nodes, three witnesses and the index use five runs of ports, which are 1,000 apart."""
+    """Three nodes, three witnesses and the index use five runs of ports, which are 1,000 apart.
+
+    Like the Rust tests' `some_port`, it reserves their last three digits until this process ends."""
     while True:
-        first = random.randrange(10_000, 28_000)
+        digits = random.randrange(0, 800, 4)
+        first = random.randrange(10_000, 28_000, 1000) + digits
         try:
             with ExitStack() as held:
                 for offset in (1000 * run + port for run in range(5) for port in range(3)):
                     held.enter_context(socket.create_server(("127.0.0.1", first + offset)))
+                reservation = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                reservation.bind(("127.0.0.1", 10_000 + digits))
+                reservation.detach()
         except OSError:
             continue
         return first

@@ -7,25 +7,16 @@ mod programs;
 use std::process::Command;
 use std::sync::LazyLock;
 
-use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tollgate_local::{LocalCluster, Spec};
 
 const CHAOS: &str = env!("CARGO_BIN_EXE_tollgate-chaos");
 const LIGHT: [&str; 4] = ["--rate", "500", "--coins", "20000"];
 
-/// Limits how many clusters run at once. Each keeps about two cores busy, and the 10 s limit on claims applies however
-/// many share the machine.
+/// Limits how many clusters `cargo test` runs at once, as the weights in `.config/nextest.toml` do for `scripts/test`. The 10 s limit
+/// on claims applies however many share the machine.
 static ROOM: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(6)));
-
-/// These take minutes, and the run would end with them alone if they began late.
-const LONGEST: [&str; 2] = ["reshard-faults", "scale-in"];
-
-/// Queues behind [`LONGEST`].
-async fn room() -> Result<SemaphorePermit<'static>, AcquireError> {
-    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-    ROOM.acquire().await
-}
 
 /// Runs a command that must succeed, and returns its JSON.
 fn report(command: &mut Command) -> serde_json::Value {
@@ -43,7 +34,7 @@ macro_rules! scenarios {
         #[tokio::test]
         async fn $name() {
             let name = stringify!($name).replace('_', "-");
-            let _room = if LONGEST.contains(&&*name) { ROOM.acquire().await } else { room().await };
+            let _room = ROOM.acquire().await;
             report(Command::new(CHAOS).args(["--scenario", &name, "--seconds", "0"]).args(LIGHT));
         }
     )*};
@@ -77,7 +68,7 @@ async fn lost_majority() {
 }
 
 async fn restore_by(scenario: &str) {
-    let (python, _room) = (&*programs::DUCKDB_PYTHON, room().await);
+    let (python, _room) = (&*programs::DUCKDB_PYTHON, ROOM.acquire().await);
     let mut chaos = Command::new(CHAOS);
     report(
         chaos
@@ -89,7 +80,7 @@ async fn restore_by(scenario: &str) {
 
 #[tokio::test]
 async fn thousand_at_a_small_size() {
-    let _room = room().await;
+    let _room = ROOM.acquire().await;
     let scenario = ["--scenario", "thousand", "--nodes", "12", "--seconds", "0"];
     let report = report(Command::new(CHAOS).args(scenario).args(LIGHT));
     assert!(report["idle_node_cpu_percent"].as_f64() > Some(0.0), "{report}");
@@ -97,7 +88,7 @@ async fn thousand_at_a_small_size() {
 
 #[tokio::test]
 async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
-    let _room = room().await;
+    let _room = ROOM.acquire().await;
     let binary = tollgate_chaos::server_binary(CHAOS.as_ref()).unwrap();
     let mut cluster = LocalCluster::temporary(Spec { binary, ..Spec::new(3) }).unwrap();
     cluster.start().await.unwrap();

@@ -1,12 +1,16 @@
 //! Runs every scenario of hot coins and overload, briefly and under a light load. The aims for speed are not checked
 //! here.
 
-use std::{process::Command, sync::Mutex, thread};
+use std::process::Command;
+use std::sync::Mutex;
 
 const LIGHT: [&str; 8] = ["--seconds", "0", "--capacity", "600", "--hot-rate", "500", "--coins", "20000"];
 
 /// Plays a scenario that must find no violation, and must report a figure above zero.
-fn play((scenario, figure): (&str, &str)) {
+fn play(scenario: &str, figure: &str) {
+    // `cargo test` plays one at a time. In `scripts/test`, each has a process of its own and a weight.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
     let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-chaos"));
     let output = command.args(["--json", "--scenario", scenario]).args(LIGHT).output().unwrap();
     let (report, timeline) =
@@ -16,28 +20,28 @@ fn play((scenario, figure): (&str, &str)) {
     assert!(report[figure].as_f64() > Some(0.0), "{report}");
 }
 
-/// A scenario keeps about one core busy. Each gets eight, or the whole of a smaller machine.
-#[test]
-fn every_scenario_keeps_the_promises() {
-    let scenarios = [
-        ("storm", "claims_log_requests"),
-        ("sweep-rivals", "rivals_per_s"),
-        ("sweep-chain", "chain_links_per_s"),
-        ("sweep-fan-in", "gathered_per_s"),
-        ("sweep-siblings", "siblings_per_s"),
-        ("early-children", "early_payments"),
-        ("conflict-rings", "ring_winners"),
-        ("starvation", "valid_spends"),
-        ("overload", "accepted_to_capacity"),
-        ("retry-storm", "accepted_to_capacity"),
-        ("hostile-client", "limited_dust_coins_per_s"),
-    ];
-    let waiting = Mutex::new(scenarios.into_iter());
-    let play_the_rest = || std::iter::from_fn(|| waiting.lock().unwrap().next_back()).for_each(play);
-    let clusters = thread::available_parallelism().map_or(1, usize::from).div_ceil(8);
-    thread::scope(|scope| (0..clusters).for_each(|_| _ = scope.spawn(play_the_rest)));
-    // Its 15 nodes leave claims the least time to spare, so it has the machine to itself.
-    play(("slow-survivor", "bystanders_share"));
+macro_rules! scenarios {
+    ($($name:ident: $figure:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            play(&stringify!($name).replace('_', "-"), $figure);
+        }
+    )*};
+}
+
+scenarios! {
+    storm: "claims_log_requests",
+    sweep_rivals: "rivals_per_s",
+    sweep_chain: "chain_links_per_s",
+    sweep_fan_in: "gathered_per_s",
+    sweep_siblings: "siblings_per_s",
+    early_children: "early_payments",
+    conflict_rings: "ring_winners",
+    starvation: "valid_spends",
+    overload: "accepted_to_capacity",
+    retry_storm: "accepted_to_capacity",
+    hostile_client: "limited_dust_coins_per_s",
+    slow_survivor: "bystanders_share",
 }
 
 /// The requests that were still open are accepted later, and must not pass for payments that nobody sent.

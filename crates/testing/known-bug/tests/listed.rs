@@ -41,7 +41,7 @@ fn marked(path: &Path) -> BTreeSet<String> {
 
 #[test]
 fn each_open_bug_has_a_test_that_is_expected_to_fail() {
-    let tests = ["crates", "sdk/python/tests", "scenes"].map(project);
+    let tests = ["crates", "sdk/python/tests"].map(project);
     assert_eq!(BTreeSet::from_iter(tests.iter().flat_map(|it| marked(it))), open_bugs());
 }
 

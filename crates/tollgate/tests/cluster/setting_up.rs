@@ -2,10 +2,9 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -39,13 +38,21 @@ pub fn fails(dir: &Path, args: &str, complaint: &str) {
     assert!(!output.status.success() && said.contains(complaint), "{args}: {said}");
 }
 
-/// Below the ports that the system hands out by itself, and with room for `up`'s offsets. No two calls get the same
-/// ports, since those of another test may look free while its nodes are not running.
+/// Below the ports that the system hands out by itself, and with room for `up`'s offsets. No two tests get the same ports, since
+/// those of another may look free while its nodes are not running: a process keeps a UDP socket on their last three digits until
+/// it ends. Python's tests do the same, and `sdk/with-cluster` has the digits from 800 on.
 pub fn some_port() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..28_000)));
-    let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut ports = std::iter::repeat_with(|| NEXT.fetch_add(4, Ordering::Relaxed));
-    ports.find(|&port| (port..port + 4).all(|port| (0..4).all(|kind| is_free(port + 1000 * kind)))).unwrap()
+    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    loop {
+        let digits = 4 * rand::random_range(0..200);
+        let port = 1000 * rand::random_range(10..28) + digits;
+        if let Ok(reservation) = UdpSocket::bind(("127.0.0.1", 10_000 + digits))
+            && (port..port + 4).all(|port| (0..5).all(|kind| is_free(port + 1000 * kind)))
+        {
+            std::mem::forget(reservation);
+            return port;
+        }
+    }
 }
 
 /// The arguments of `init` for one node and three witnesses at `host`, which a socket's address spells as `listen`.

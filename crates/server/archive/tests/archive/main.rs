@@ -18,7 +18,6 @@ mod support;
 mod tails;
 mod unmounts;
 
-/// `scripts/test` runs this first, so that no compiler runs beside the clusters that need these programs.
 #[test]
 fn the_outside_programs_are_installed() {
     programs::run(std::process::Command::new(&*programs::S3_SERVER).arg("--version"));

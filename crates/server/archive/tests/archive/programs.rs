@@ -1,7 +1,7 @@
 //! The outside programs that the tests install: an S3 server, and DuckDB. The cluster's tests use this file too.
 
 use std::{
-    env, fs,
+    fs,
     path::{Path, PathBuf},
     process::{Child, Command},
     sync::LazyLock,
@@ -9,17 +9,12 @@ use std::{
     time::Duration,
 };
 
-/// The program that `variable` names, or else the one that `install` puts under `target/`. Call it once in a process,
-/// or two tests may install into one folder at the same time.
-fn tool(variable: &str, program: &str, install: impl FnOnce(&Path)) -> PathBuf {
-    env::var_os(variable).map(PathBuf::from).unwrap_or_else(|| {
-        let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join(variable.to_lowercase());
-        if !root.join("installed").exists() {
-            install(&root);
-            fs::write(root.join("installed"), "").unwrap();
-        }
-        root.join(program)
-    })
+/// Installs it, unless that has been done.
+fn program(name: &str) -> PathBuf {
+    let mut scripts =
+        Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().map(|it| it.join("scripts/test-program"));
+    let script = scripts.find(|it| it.exists()).expect("the crate is in the workspace");
+    run(Command::new(script).arg(name)).trim_end().into()
 }
 
 pub fn run(command: &mut Command) -> String {
@@ -28,13 +23,7 @@ pub fn run(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-pub static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| {
-    tool("TOLLGATE_S3S_FS", "bin/s3s-fs", |root| {
-        run(Command::new(env!("CARGO"))
-            .args(["install", "s3s-fs@0.14.1", "--features", "binary", "--root"])
-            .arg(root));
-    })
-});
+pub static S3_SERVER: LazyLock<PathBuf> = LazyLock::new(|| program("s3s-fs"));
 
 pub struct S3Server(pub Child);
 
@@ -67,9 +56,4 @@ pub fn start_s3(folder: &Path) -> (S3Server, String) {
 }
 
 /// A Python that has `duckdb`.
-pub static DUCKDB_PYTHON: LazyLock<PathBuf> = LazyLock::new(|| {
-    tool("TOLLGATE_DUCKDB_PYTHON", "bin/python", |root| {
-        run(Command::new("python3").args(["-m", "venv"]).arg(root));
-        run(Command::new(root.join("bin/pip")).args(["install", "duckdb"]));
-    })
-});
+pub static DUCKDB_PYTHON: LazyLock<PathBuf> = LazyLock::new(|| program("duckdb"));
