@@ -11,9 +11,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | After a start from a backup and a restore, a reader keeps lost payments if it went on to the backup's own, and stopped exactly at a payment in every shard. | [entry](fixed-bugs/reader-keeps-what-a-backup-lacked.md) |
 | After such a restore, a webhook that was set after the cut could miss payments of a new epoch whose clocks are behind. | `Rewind::Loss` |
 | A paused process of the index could send from a database that was put back meanwhile. The copies of webhooks lack rival secrets. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
-| `receive` takes a payment that was lost with its covered refund, and then sent again. | [entry](fixed-bugs/cover-behind-a-lost-payment.md) |
-| Against nodes of 1.0.0 in a restored ledger, `history` waits 15 s for each lost payment, and calls it "perhaps covered". A tester has shown it. | `cover_of` |
-| `lookup` calls a covered payment lost, and `history` omits one that `resume` found covered. | [entry](fixed-bugs/covered-refund-is-repeated.md) |
 
 ## Security
 

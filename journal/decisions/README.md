@@ -86,6 +86,7 @@
 - [Moves and repairs that do not weaken a shard](moves-and-repairs.md)
 - [Three more twin bugs, and the end of inheritance](naming-starts.md)
 - [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)
+- [A restore makes no money](no-cover.md)
 - [Whose certificate is it?](node-certificates.md)
 - [Splitting the node into parts](node-parts.md)
 - [Notes in the stores keep a ledger to one history](notes-in-the-stores.md)

@@ -1,8 +1,9 @@
 # A second lost payment hid a cover, so a request or a refund was paid again
 
 - **Found by:** an independent tester of the newest fixes (a model).
-- **Outcome:** Fixed, except for a request in [a copy that never saw its payment](../open-bugs/cover-forgets-a-reference.md).
+- **Outcome:** Fixed, except for a request in [a copy that never saw its payment](cover-forgets-a-reference.md).
 - **Test:** `a_payment_whose_money_was_passed_on_to_a_covered_coin_is_not_made_again` and `a_refund_whose_coin_was_covered_is_not_made_again`. `a_new_sale_is_received_although_its_id_is_in_a_hole` shows the regression below.
+- **Since:** [`--cover` is gone](../decisions/no-cover.md), with `GetCover` and their tests. `a_covered_ledger_opens_balances_and_guards_its_refunds_through_another_restore` tests the covers that exist.
 - **Cost:** After a cover of even one coin, `refund` and `receive` refuse for good every payment that may be older than that restore. For `refund`, that includes a newer one whose ID falls into a hole. If the witnesses were lost too, that is every payment of the next two hours. A folder also refuses to pay a request again whose payment is lost. The money stays spendable, and a plain `wallet pay` settles what is owed. A restore without a cover is not affected.
 
 A customer paid a request, the shop took it with a receipt, and then paid a supplier. The restore kept only the last payment, and covered the receipt's coin. The customer's wallet paid again, and the shop was told not to refund that. A refund whose payee had passed it on was repeated in the same way.

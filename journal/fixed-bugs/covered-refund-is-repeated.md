@@ -1,8 +1,9 @@
 # After `restore --cover`, a refund whose coin was covered was made again
 
 - **Found by:** an independent tester of the clients and connectors (a model).
-- **Outcome:** Fixed, and so is the same mistake in `pay REQUEST`, `resume` and `receive`. [One case remains](../open-bugs/cover-forgets-a-reference.md) for a copy that never saw the lost payment.
+- **Outcome:** Fixed, and so is the same mistake in `pay REQUEST`, `resume` and `receive`. [One case remains](cover-forgets-a-reference.md) for a copy that never saw the lost payment.
 - **Test:** `a_refund_whose_coin_was_covered_is_not_made_again`, `a_request_whose_coin_was_covered_stays_paid` and `test_a_refund_that_a_cover_may_have_paid_is_not_made_again`.
+- **Since:** [`--cover` is gone](../decisions/no-cover.md), with `GetCover` and their tests. `a_covered_ledger_opens_balances_and_guards_its_refunds_through_another_restore` tests the covers that exist.
 - **Cost:** One more look-up for each refund and `receive` in a restored ledger. Payments that were never refunded are refused too.
 
 A restore lost a refund that its payee had spent, and covered its coin. `wallet refund` and Python's `refund` paid it again, so the customer had 500 for 250.

@@ -2,6 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_row_that_the_cover_has_made_is_not_minted_again`.
+- **Since:** [`--cover` is gone](../decisions/no-cover.md), with `GetCover` and their tests. `a_covered_ledger_opens_balances_and_guards_its_refunds_through_another_restore` tests the covers that exist.
 - **Cost:** One or two hashes for each spent coin in the feed whose expiry is a rung, and a table of IDs for identical rows of which one is spent.
 
 An independent tester of the wallet (a model) repeated an import of 61,770 after such a restore, and the owners had 67,910.

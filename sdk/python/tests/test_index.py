@@ -159,9 +159,10 @@ def test_a_refund_that_a_cover_may_have_paid_is_not_made_again(
 ) -> None:
     buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
     (paid,), read, restore = index.history(shop.address), httpx.Response.json, {"lost_until_us": 1}
+    restore["covered_until_us"] = paid.timestamp_us - 1
     monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | restore)
     assert index.refund(paid, to=SecretKey.generate().address).outputs[0].amount == 30
-    restore["is_possible"] = True
+    restore["covered_until_us"] = paid.timestamp_us
     with pytest.raises(ValueError, match="may be a refund"):
         index.refund(paid)
 

@@ -19,7 +19,7 @@ pub struct Opening {
     pub ids_after: u64,
     /// Those of earlier restores too.
     pub losses: Losses,
-    /// The coins of lost parents that carried payments spend. They are new money.
+    /// The coins of lost parents that carried payments spend. They are new money, which only releases up to deabbc1e made.
     pub cover: Vec<Input>,
     /// The issuer's signature of the plan, or its proof if it is a policy, in hex, if there is a cover.
     pub cover_signature: Option<String>,

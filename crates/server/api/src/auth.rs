@@ -131,6 +131,7 @@ impl dyn Service {
             is_for_every_owner,
             epoch: self.epoch(),
             last_lost_expiry: self.last_lost_expiry().0,
+            covered_until: self.covered_until().map(|it| it.0),
         })
     }
 }

@@ -38,6 +38,11 @@ pub trait Service: Send + Sync + 'static {
         Expiry(0)
     }
 
+    /// The last second whose payments may have a refund that a restore has covered. `None` if the node cannot say yet.
+    fn covered_until(&self) -> Option<Expiry> {
+        Some(Expiry(0))
+    }
+
     /// Who may mint now, as far as the node has heard.
     fn issuer(&self) -> PublicKey {
         self.ledger().issuer

@@ -89,6 +89,15 @@ impl Service for PublicService {
         }
     }
 
+    fn covered_until(&self) -> Option<Expiry> {
+        if !self.has_cover {
+            return Some(Expiry(0));
+        }
+        // The newest comes first. Its holes reach past its own time, and past any payment that it lost and that was sent again.
+        let mut openings = self.archiver.epochs()?.iter().filter_map(|it| it.opening.as_ref());
+        openings.find(|it| !it.cover.is_empty())?.losses.last_expiry()
+    }
+
     fn issuer(&self) -> PublicKey {
         tollgate_payment::Appointment::at(&self.ledger, &self.view.borrow().rotations.all, u64::MAX).issuer
     }

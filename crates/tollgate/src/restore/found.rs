@@ -5,10 +5,9 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tollgate_client::wallet::{read_issuer, read_policy};
 use tollgate_durable::{create_folder, sync_name};
 use tollgate_node::config::NodeConfig;
 use tollgate_restore::{Founding, OldEpoch};
@@ -37,12 +36,6 @@ pub struct Args {
     /// The hash that `tollgate restore plan` printed
     #[arg(long, value_name = "HASH")]
     approve: String,
-    /// The issuer's secret key, which signs a plan that has a cover. Repeat it for a policy
-    #[arg(long, value_name = "FILE")]
-    issuer_key: Vec<PathBuf>,
-    /// The issuer's policy, or a file that holds it, unless the issuer is one key
-    #[arg(long, value_name = "POLICY", value_parser = read_policy, requires = "issuer_key")]
-    issuer_policy: Option<tollgate_payment::Policy>,
     #[command(flatten)]
     files: Files,
     #[command(flatten)]
@@ -51,9 +44,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
-    let read = || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
-    let PlanFile { mut stores, store_ids, followers, last_probes, plan } =
-        read().with_context(|| format!("cannot read the plan {}", path.display()))?;
+    let PlanFile { mut stores, store_ids, followers, last_probes, plan } = PlanFile::read(path)?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
         "{} is not the plan with that hash; it has been changed or made again",
@@ -76,9 +67,6 @@ pub async fn run(args: Args) -> Result<()> {
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;
     let genesis = &mut cluster.genesis;
-    let issuer = (!args.issuer_key.is_empty())
-        .then(|| read_issuer(&args.issuer_key, args.issuer_policy.clone()))
-        .transpose()?;
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;
@@ -90,8 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     add_followers(&mut old, &followers).await?;
     plan.shape(&old, genesis);
-    let mut founding =
-        Founding::prepare((&old, &plan), genesis, issuer.as_ref(), &args.files.scratch).await?;
+    let mut founding = Founding::prepare((&old, &plan), genesis, &args.files.scratch).await?;
     cluster.check_stores().await?;
     if let Some(then) = last_probes {
         founding.has_old_node_run = old.last_probes().await?.iter().zip(&then).any(|(now, then)| now > then);

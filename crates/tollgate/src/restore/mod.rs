@@ -1,10 +1,12 @@
 //! `tollgate restore`: plans the way back from a disaster, and founds the new cluster.
 
 mod found;
+mod owed;
 mod plan;
 mod salvage;
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -15,12 +17,14 @@ use tollgate_restore::{OldEpoch, Plan};
 
 use crate::follow::FollowerStore;
 
+const PLAN: &str = "restore-plan.json";
 const EXAMPLES: &str = "Examples:
   tollgate restore plan --admin-dir old/admin             # only looks
   tollgate restore plan --admin-dir old/admin --retire    # stops the old cluster for good
   tollgate restore salvage --config node.toml             # on each machine whose disk survives
   tollgate restore plan --admin-dir old/admin             # again, with what they had
   tollgate restore found --approve HASH --from cluster.toml --out new
+  tollgate restore owed > owed.csv                        # once the lost payments have expired
 
 docs/upgrade-and-restore.md has every step.";
 
@@ -33,12 +37,13 @@ pub enum RestoreCommand {
     Plan(plan::Args),
     Salvage(salvage::Args),
     Found(found::Args),
+    Owed(owed::Args),
 }
 
 #[derive(clap::Args)]
 struct Files {
     /// The file of the plan
-    #[arg(long, value_name = "FILE", default_value = "restore-plan.json")]
+    #[arg(long, value_name = "FILE", default_value = PLAN)]
     plan: PathBuf,
     /// Where to sort the payments since the last export [default: the folder for temporary files]
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
@@ -59,6 +64,14 @@ struct PlanFile {
     plan: Plan,
 }
 
+impl PlanFile {
+    fn read(path: &Path) -> Result<Self> {
+        let read =
+            || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
+        read().with_context(|| format!("cannot read the plan {}", path.display()))
+    }
+}
+
 pub async fn run(command: RestoreCommand) -> Result<()> {
     tollgate_process::start_logging(LogFormat::Text, "warn")?;
     let restore = async {
@@ -66,6 +79,7 @@ pub async fn run(command: RestoreCommand) -> Result<()> {
             RestoreCommand::Plan(args) => plan::run(args).await,
             RestoreCommand::Salvage(args) => salvage::run(args).await,
             RestoreCommand::Found(args) => found::run(args).await,
+            RestoreCommand::Owed(args) => owed::run(args).await,
         }
     };
     // Dropping the work deletes its scratch folder, which may be very large.

@@ -39,9 +39,6 @@ pub struct Args {
     /// Drop every payment after this time, such as 2027-01-31T09:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
-    /// Keep the payments that descend from lost ones, and have the issuer make the coins that they lack
-    #[arg(long, conflicts_with = "until")]
-    cover: bool,
     /// Go on although every store has lost a rotation. The issuer that it replaced can then mint again
     #[arg(long)]
     without_lost_rotation: bool,
@@ -83,7 +80,6 @@ pub async fn run(args: Args) -> Result<()> {
         let choice = Choice {
             issuer,
             until: args.until,
-            covers: args.cover,
             does_without_rotation: args.without_lost_rotation,
             max_lifetime,
             clock,
@@ -127,7 +123,6 @@ pub async fn run(args: Args) -> Result<()> {
     let file = PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, plan };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
-    let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };
     println!("{plan}");
     if !plan.misses_nothing() && !plan.is_drill() {
         println!(
@@ -136,7 +131,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     println!(
         "{path} lists the holes and the dropped payments. To approve it, run:\n  \
-         tollgate restore found --plan {} --approve {} --from cluster.toml --out NEW{key}",
+         tollgate restore found --plan {} --approve {} --from cluster.toml --out NEW",
         shlex::try_quote(&path)?,
         plan.hash()
     );

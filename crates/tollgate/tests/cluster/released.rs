@@ -4,6 +4,8 @@
 //!
 //! Every process runs with its clock set back to just after the data was written, so no certificate or payment has expired.
 
+mod covered;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -84,6 +86,16 @@ impl Released {
             Pair::at(data_dir.join("place")).save(11, &place).unwrap();
         }
         old
+    }
+
+    async fn start_in_place(&mut self) {
+        succeed(
+            &mut self.command("move-archive --archive archive --archive archive-mirror --give-up-old-stores"),
+        );
+        for number in 1..=3 {
+            succeed(&mut self.command(&format!("node move-disk node-{number}/data")));
+        }
+        self.local.start().await.unwrap();
     }
 
     fn command(&self, words: &str) -> Command {
@@ -280,11 +292,7 @@ async fn what_the_format_before_has_stored_opens_in_place() {
 
 async fn open_in_place(format: u16) {
     let mut old = Released::unpack(&format!("format-{format}")).await;
-    succeed(&mut old.command("move-archive --archive archive --archive archive-mirror --give-up-old-stores"));
-    for number in 1..=3 {
-        succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
-    }
-    old.local.start().await.unwrap();
+    old.start_in_place().await;
     check_history(&old).await;
     check_tokens(&old);
     let last = spend_everything(&old);

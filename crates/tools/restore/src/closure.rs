@@ -39,7 +39,7 @@ pub(crate) fn orphans(survivors: &[Survivor], lost: &BTreeSet<PaymentId>) -> BTr
     orphans
 }
 
-/// The coins that would have to be made for every survivor to be kept.
+/// The coins of lost parents that survivors spend.
 pub(crate) fn unbacked(survivors: &[Survivor], lost: &BTreeSet<PaymentId>) -> Vec<Input> {
     survivors.iter().flat_map(|it| it.payment.inputs()).filter(|it| lost.contains(&it.coin.payment)).collect()
 }
@@ -79,8 +79,8 @@ mod tests {
     }
 
     /// Knows nothing of watermarks. Accepts each payment whose coins exist, and returns the others.
-    fn refused(payments: &[Survivor], cover: Vec<Input>) -> BTreeSet<PaymentId> {
-        let (mut coins, mut refused) = (BTreeSet::from_iter(cover.iter().map(|it| it.coin)), BTreeSet::new());
+    fn refused(payments: &[Survivor], given: Vec<Input>) -> BTreeSet<PaymentId> {
+        let (mut coins, mut refused) = (BTreeSet::from_iter(given.iter().map(|it| it.coin)), BTreeSet::new());
         for Survivor { payment, .. } in payments {
             if payment.inputs().all(|input| coins.contains(&input.coin)) {
                 payment.inputs().for_each(|input| _ = coins.remove(&input.coin));
@@ -89,13 +89,13 @@ mod tests {
                 refused.insert(payment.id());
             }
         }
-        assert!(cover.iter().all(|it| !coins.contains(&it.coin)), "a covered coin is left to be spent");
+        assert!(given.iter().all(|it| !coins.contains(&it.coin)), "a coin was given in vain");
         refused
     }
 
     proptest! {
         #[test]
-        fn just_the_payments_that_lack_a_coin_are_dropped_and_the_cover_saves_them_all(
+        fn just_the_payments_that_lack_a_coin_are_dropped_and_the_unbacked_coins_are_all_they_lack(
             steps in vec((vec(any::<Index>(), 0..3), 0..6u64), 1..60),
             archived_until in vec(0..60u64, 4),
         ) {

@@ -84,7 +84,6 @@ async fn plan_without_witnesses(
     let choice = Choice {
         issuer,
         until: None,
-        covers: false,
         does_without_rotation: false,
         max_lifetime: Duration::ZERO,
         clock: Timestamp(time),

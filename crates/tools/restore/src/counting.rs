@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tollgate_archive::{Accepted, OpeningShard, Root};
 use tollgate_export::{Tally, Violation};
-use tollgate_payment::{CoinId, Input, PaymentId};
+use tollgate_payment::PaymentId;
 
 use crate::closure::Survivor;
 use crate::progress::step;
@@ -56,8 +56,7 @@ pub(crate) async fn count(
     let mut shards = vec![OpeningShard::default(); roots.len()];
     plan.visit_unsealed_ids(old, |id| shards[root_of(roots, &id)].ids += 1).await?;
     // The coins that the kept payments leave, and those of the cut that they spend.
-    let mut made: HashMap<CoinId, Input> = plan.cover().iter().map(|it| (it.coin, *it)).collect();
-    let mut spent = HashMap::new();
+    let (mut made, mut spent) = (HashMap::new(), HashMap::new());
     for Survivor { payment, .. } in kept {
         for input in payment.inputs() {
             if made.remove(&input.coin) != Some(input) && spent.insert(input.coin, input).is_some() {

@@ -12,7 +12,7 @@ use tollgate_archive::{
 };
 use tollgate_directory::{Genesis, Restored};
 use tollgate_export::StreamEnd;
-use tollgate_payment::{Input, Issuer, LedgerId};
+use tollgate_payment::LedgerId;
 use tollgate_topology::IdRange;
 
 use crate::closure::Survivor;
@@ -52,12 +52,7 @@ impl Plan {
     fn losses(&self, old: &OldEpoch) -> Losses {
         let mut losses = old.source.epoch().opening.as_ref().map(|it| it.losses.clone()).unwrap_or_default();
         losses.holes.extend(&self.holes);
-        losses.barred.extend(self.cover().iter().map(|it| it.coin.payment));
         losses
-    }
-
-    pub(crate) fn cover(&self) -> &[Input] {
-        if self.is_covered { &self.unbacked } else { &[] }
     }
 }
 
@@ -79,7 +74,6 @@ impl<'a> Founding<'a> {
     pub async fn prepare(
         (old, plan): (&'a OldEpoch, &'a Plan),
         genesis: &Genesis,
-        issuer: Option<&Issuer>,
         scratch: &Path,
     ) -> Result<Self> {
         ensure!(old.ledger() == plan.ledger.id, "the plan is for another ledger than the archive's");
@@ -87,12 +81,7 @@ impl<'a> Founding<'a> {
             plan.is_drill() || !old.is_drill().await?,
             "that archive is a drill's copy, and not the ledger"
         );
-        let proof = issuer.filter(|_| plan.is_covered).map(|it| it.prove(&plan.ledger.id, &plan.digest()));
-        let proof = proof.filter(|it| it.authorizes(plan.issuer(), &plan.ledger.id, &plan.digest()));
-        ensure!(
-            proof.is_some() || !plan.is_covered,
-            "the cover makes money, so give the issuer's --issuer-key"
-        );
+        ensure!(!plan.is_covered, "that plan has a cover, and a restore makes no money; plan again");
 
         let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
         let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
@@ -118,11 +107,8 @@ impl<'a> Founding<'a> {
             time: plan.time,
             ids_after: plan.ids_after,
             losses: plan.losses(old),
-            cover: plan.cover().to_vec(),
-            cover_signature: proof.map(|proof| match proof.policy().condition() {
-                tollgate_payment::Condition::Signed(_) => hex::encode(proof.signatures()[0].1),
-                _ => hex::encode(proof.encode()),
-            }),
+            cover: Vec::new(),
+            cover_signature: None,
             rotations: plan.rotations.clone(),
             drill: plan.drill_ledger(),
             shards,

@@ -6,9 +6,10 @@
 //! 3. [`Plan::make`] chooses the payments that are kept, and lists what is lost. It writes nothing.
 //! 4. [`Founding`] begins the epoch that an approved plan describes.
 //! 5. Each new node [loads](load()) its shards from that epoch.
+//! 6. [`Plan::owed`] lists what the owners have lost by the dropped payments.
 //!
 //! Invariants:
-//! 1. Every coin of the new epoch follows from the kept payments and the cover, and each of their inputs has its coin.
+//! 1. Every coin of the new epoch follows from the kept payments, and each of their inputs has its coin.
 //! 2. Every payment that the old cluster accepted is kept, or lies in a hole.
 //! 3. A kept ID is in a sealed file of an earlier epoch, or in its new shard's history.
 //! 4. Every file of the new epoch follows from the plan and the new shards' ranges, so step 4 can be repeated.
@@ -22,6 +23,7 @@ mod follower;
 mod founding;
 mod load;
 mod old_epoch;
+mod owed;
 mod plan;
 mod progress;
 mod ranges;
@@ -36,6 +38,7 @@ pub use follower::Follower;
 pub use founding::Founding;
 pub use load::load;
 pub use old_epoch::OldEpoch;
+pub use owed::Owed;
 pub use plan::{Choice, OldCluster, Plan};
 pub use retirement::Testimony;
 pub use salvage::{Salvaged, SalvagedDisk};

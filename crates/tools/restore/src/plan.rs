@@ -16,6 +16,7 @@ use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 use crate::closure::Survivor;
 use crate::ends::{End, Held};
 use crate::old_epoch::Traces;
+use crate::owed::Undone;
 use crate::progress::step;
 use crate::retirement::Marked;
 use crate::survivors::Survivors;
@@ -28,7 +29,6 @@ pub struct Choice {
     pub issuer: PublicKey,
     /// Keep no payment with a later timestamp.
     pub until: Option<u64>,
-    pub covers: bool,
     /// Go on although a payment or a witness shows that a rotation is lost.
     pub does_without_rotation: bool,
     /// The old cluster's setting, and this machine's clock. They stand in for the marks, unless it is retired.
@@ -70,10 +70,12 @@ pub struct Plan {
     pub(crate) lost_parents: BTreeSet<PaymentId>,
     /// The coins of those parents that survivors spend.
     pub(crate) unbacked: Vec<Input>,
-    /// Whether the issuer makes those coins anew.
-    pub is_covered: bool,
-    /// Otherwise, the survivors that descend from them.
+    /// Earlier releases could make those coins anew. It is false in a new plan, and is part of every plan's hash.
+    pub(crate) is_covered: bool,
+    /// The survivors that descend from the lost parents, and what each did.
     pub(crate) dropped: BTreeSet<PaymentId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) undone: Vec<Undone>,
     /// All are kept, even those after the cut, so that going back in time revives no stolen key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) rotations: Vec<Rotation>,
@@ -160,6 +162,7 @@ impl Plan {
             unbacked: Vec::new(),
             is_covered: false,
             dropped: BTreeSet::new(),
+            undone: Vec::new(),
             rotations,
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
@@ -176,10 +179,9 @@ impl Plan {
             plan.visit_unsealed_ids(old, |id| _ = lost.remove(&id)).await?;
         }
         plan.unbacked = closure::unbacked(&survivors, &lost);
-        plan.is_covered = choice.covers && !lost.is_empty();
-        if !plan.is_covered {
-            plan.dropped = closure::orphans(&survivors, &lost);
-        }
+        plan.dropped = closure::orphans(&survivors, &lost);
+        let dropped = survivors.iter().filter(|it| plan.dropped.contains(&it.payment.id()));
+        plan.undone = dropped.map(Undone::from).collect();
         (plan.carried, plan.lost_parents) = ((survivors.len() - plan.dropped.len()) as u64, lost);
         let lifetime = choice
             .max_lifetime
@@ -274,7 +276,6 @@ impl Plan {
         hex::encode(self.digest())
     }
 
-    /// What the issuer signs for a cover. No payment's body begins like this, so the signature fits no payment.
     pub(crate) fn digest(&self) -> [u8; 32] {
         Sha256::new_with_prefix("tollgate restore 1").chain_update(self.to_json()).finalize().into()
     }

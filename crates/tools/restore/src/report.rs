@@ -5,6 +5,7 @@ use std::fmt;
 use tollgate_archive::names;
 use tollgate_export::show_time;
 
+use crate::owed::net_losses;
 use crate::{OldCluster, Plan};
 
 impl fmt::Display for Plan {
@@ -33,14 +34,14 @@ impl fmt::Display for Plan {
             None => writeln!(f, "missing   any later payment; no witness can say how many")?,
         }
         writeln!(f, "holes     in {} of {} shards", self.holes.len(), self.streams.len())?;
-        if !self.unbacked.is_empty() {
-            let amount: u128 = self.unbacked.iter().map(|it| u128::from(it.amount.get())).sum();
-            let (coins, parents) = (self.unbacked.len(), self.lost_parents.len());
-            let cover = format!("{amount} of new money, in {coins} coins of {parents} lost payments");
-            match self.is_covered {
-                true => writeln!(f, "cover     {cover}")?,
-                false => writeln!(f, "--cover would keep the dropped payments, for {cover}.")?,
-            }
+        if !self.undone.is_empty() {
+            let owed = net_losses(&self.undone, &(&self.dropped | &self.lost_parents));
+            let losses = Vec::from_iter(owed.values().map(|it| it.amount + it.unsure).filter(|it| *it > 0));
+            let (amount, owners) = (losses.iter().sum::<u128>(), losses.len());
+            writeln!(
+                f,
+                "owed      at most {amount} to {owners} owners, which `tollgate restore owed` lists later"
+            )?;
         }
         if self.went_back {
             writeln!(

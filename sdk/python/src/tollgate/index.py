@@ -146,7 +146,7 @@ class Index:
         It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
         the payment. Two refunds that are made before either is accepted spend a common coin, so one is rejected.
         After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return,
-        and `ValueError` if a coin that the restore has covered may be a refund of the payment.
+        and `ValueError` if the payment is older than a cover, which earlier releases could make.
         """
         # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
         is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
@@ -158,7 +158,7 @@ class Index:
         coins = self.coins(paid.address)
         anchors = self._anchors(paid, coins)
         # A whole ID would not fit.
-        reference, left, until_us = f"refund:{paid.id[:56]}", paid.received, 0
+        reference, left = f"refund:{paid.id[:56]}", paid.received
         for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
             if int(page["start_us"]) > paid.timestamp_us:
                 raise RequestError("the index began after that payment, so it may lack its refunds")
@@ -167,6 +167,8 @@ class Index:
                     f"a restore may have lost a refund, which could be sent again until timestamp {until_us}"
                 )
                 raise Unavailable(why, "just_restored")
+            if paid.timestamp_us <= int(page.get("covered_until_us", until_us)):
+                raise ValueError("a restore has covered a coin that may be a refund of that payment")
             left -= sum(int(earlier["sent"]) for earlier in page["payments"])
         if not self._has(paid):
             raise ValueError("the ledger does not have that payment; a restore may have lost it")
@@ -174,8 +176,6 @@ class Index:
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
         payee = Output.to(paid.counterparties[0] if to is None else to, amount)
-        if until_us and self._get(paid.address, "covered-refund", {"payment": paid.id})["is_possible"]:
-            raise ValueError("a restore has covered a coin that may be a refund of that payment")
         inputs = list(anchors)
         if (missing := amount - sum(coin.amount for coin in anchors)) > 0:
             inputs += choose_coins(set(coins) - anchors, missing)

@@ -2,7 +2,7 @@
 
 mod imported;
 mod indexed;
-mod refunded;
+mod repaid;
 
 use std::fs;
 use std::time::Duration;
@@ -97,46 +97,6 @@ async fn an_orphan_is_dropped_and_may_be_sent_again_with_its_parent() {
     new.local.start().await.unwrap();
     new.assert_spent(&[disaster.early, disaster.late]).await;
     assert_eq!(new.audit().await.unspent, 1120);
-}
-
-#[tokio::test]
-async fn a_cover_keeps_the_orphan_and_bars_its_parent() {
-    let disaster = Disaster::strike().await;
-    let (plan, Disaster { old, parent, orphan, .. }) = (disaster.plan("--retire --cover"), &disaster);
-    assert_says(plan.refusal(&[]), "--issuer-key");
-    let new = disaster.restore(&plan, &["--issuer-key", old.local.issuer_path().to_str().unwrap()]).await;
-
-    assert_eq!(rejection(new.via(0).submit(parent).await), (RejectReason::MaybeLost, None));
-    assert_eq!(new.via(0).status(parent.id()).await.unwrap(), FINAL);
-    assert_eq!(
-        new.via(0).coin(parent.payment().spend(1)).await.unwrap(),
-        CoinState::MaybeLost { for_good: true }
-    );
-    assert!(matches!(new.via(0).payment(orphan.id()).await.unwrap(), FoundPayment::Accepted { .. }));
-    new.via(0).submit(orphan).await.unwrap();
-    new.assert_spent(&[parent.payment().spend(0), parent.payment().spend(1)]).await;
-    new.assert_spendable(&[orphan.payment().spend(0)]).await;
-    assert_eq!(new.audit().await.unspent, 120);
-    let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
-    assert!(audit.status.success(), "{audit:?}");
-    assert_says(String::from_utf8_lossy(&audit.stdout), "covered   100");
-}
-
-#[tokio::test]
-async fn only_the_latest_issuer_can_sign_a_cover() {
-    let disaster = Disaster::strike().await;
-    let (old, since_us) = (&disaster.old, Some(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64));
-    let (committee, flags) = issuers::committee(old.local.dir(), [1, 3]);
-    let mut rotation = issuers::rotation(old.ledger, 1, &(&old.issuer).into(), &committee);
-    rotation.since_us = since_us;
-    let store = Store::directory(&old.local.archive_dirs()[1]).unwrap();
-    let archive = tollgate_archive::Archive::open(store, old.ledger.id, 0, Default::default()).await.unwrap();
-    archive.store_rotation(&rotation).await.unwrap();
-
-    let (plan, flags) = (disaster.plan("--retire --cover"), Vec::from_iter(flags.iter().map(String::as_str)));
-    assert_says(plan.refusal(&["--issuer-key", old.local.issuer_path().to_str().unwrap()]), "--issuer-key");
-    assert_says(plan.refusal(&flags[..2]), "--issuer-key");
-    assert_eq!(disaster.restore(&plan, &flags).await.audit().await.unspent, 120);
 }
 
 #[tokio::test]

@@ -32,6 +32,8 @@ pub(super) struct Caller {
     pub needed: Moment,
     /// From this time on, no payment that a restore has lost can be accepted again.
     pub lost_until_us: u64,
+    /// A payment up to this timestamp may have a refund that an old restore has covered.
+    pub covered_until_us: u64,
     if_unknown: Denied,
 }
 
@@ -55,6 +57,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             is_owner: false,
             needed: (0, 0),
             lost_until_us: 0,
+            covered_until_us: 0,
             if_unknown,
         };
         if under_way > REQUESTS_PER_TOKEN {
@@ -65,11 +68,15 @@ impl FromRequestParts<Arc<Api>> for Caller {
         }
         let access = caller.judge().await?;
         (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
-        if access.last_lost_expiry > 0 {
-            caller.lost_until_us = (u64::from(access.last_lost_expiry) + 1) * 1_000_000;
-        }
+        caller.lost_until_us = end_us(access.last_lost_expiry);
+        caller.covered_until_us = access.covered_until.map_or(caller.lost_until_us, end_us);
         Ok(caller)
     }
+}
+
+/// The end of a second. Zero stands for none.
+fn end_us(second: u32) -> u64 {
+    if second == 0 { 0 } else { (u64::from(second) + 1) * 1_000_000 }
 }
 
 impl Drop for Caller {

@@ -1,7 +1,6 @@
 //! The HTTP API. Its OpenAPI description is generated from the handlers, and served beside them.
 
 mod caller;
-mod covered_refund;
 mod cursor;
 mod grants;
 mod hooks;
@@ -95,7 +94,6 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(money::get_balance))
         .routes(routes!(money::get_coins))
         .routes(routes!(money::get_payments))
-        .routes(routes!(covered_refund::get_covered_refund))
         .routes(routes!(statement::get_statement))
         .routes(routes!(statement::get_statement_csv))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))

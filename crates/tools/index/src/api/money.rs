@@ -204,6 +204,8 @@ pub(super) struct Payments {
     start_us: Number,
     /// A payment that a restore has lost may yet be accepted again, while `complete_until_us` is below this.
     lost_until_us: Number,
+    /// A payment up to this timestamp may have a refund that no list shows. It is zero unless an earlier release has covered coins.
+    covered_until_us: Number,
     #[serde(flatten)]
     complete: Complete,
 }
@@ -256,6 +258,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
             next_cursor,
             start_us: state.start_us.into(),
             lost_until_us: caller.lost_until_us.into(),
+            covered_until_us: caller.covered_until_us.into(),
             complete,
         }));
     }

@@ -53,19 +53,6 @@ async fn lose_an_import(ladder: Ladder) -> Disaster {
 }
 
 #[tokio::test]
-async fn a_row_that_the_cover_has_made_is_not_minted_again() {
-    let ladder = Ladder::new(5);
-    let disaster = lose_an_import(ladder).await;
-    let (plan, issuer) = (disaster.plan("--retire --cover"), disaster.old.local.issuer_path());
-    let new = disaster.restore(&plan, &["--issuer-key", issuer.to_str().unwrap()]).await;
-    let covered = new.audit().await.unspent;
-
-    assert_eq!(import(&new, ladder, 7000).await.unwrap(), disaster.parent.payment().spend(0));
-    assert_says(format!("{:#}", import(&new, ladder, 700).await.unwrap_err()), "it lacks a row");
-    assert_eq!(new.audit().await.unspent, covered);
-}
-
-#[tokio::test]
 async fn a_lost_mint_cannot_be_sent_again_once_another_version_is_minted() {
     // A rung must outlast the restore, or the lost mint would have expired anyway.
     const RUNG_S: u32 = 40;

@@ -3,7 +3,7 @@
 use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver, number};
 
 use super::*;
-use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on, sqlite};
+use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again() {
@@ -40,36 +40,12 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     let lost_until_us = number(&index.api.get(alice, "payments").await.unwrap()["lost_until_us"]);
     assert!(lost_until_us > i128::from(disaster.parent.id().expiry().0) * 1_000_000);
     assert!(lost_until_us > i128::from(in_doubt.0) * 1_000_000);
+    assert_eq!(number(&index.api.get(alice, "payments").await.unwrap()["covered_until_us"]), 0);
 
     new.accept_all(&[disaster.parent.clone(), disaster.orphan.clone()]).await;
     assert_eq!(balance(&index, alice).await, 1120);
     assert_eq!(assert_statement_adds_up(&index, alice, "").await.len(), 4);
     assert_eq!(index.api.status().await.unwrap()["epoch"], 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cover_is_accounted_for_by_an_old_index_a_new_one_and_one_from_the_export() {
-    let mut kept = Vec::new();
-    let disaster = Disaster::strike_after(async |old| {
-        kept = sqlite(old, "old");
-        assert_eq!(balance(&index_on(old, 0, &kept, &[]), old.alice.public()).await, 1120);
-    })
-    .await;
-    let key = disaster.old.local.issuer_path();
-    let new =
-        disaster.restore(&disaster.plan("--retire --cover"), &["--issuer-key", key.to_str().unwrap()]).await;
-    let indexes = [
-        index_on(&new, 0, &kept, &[]),
-        index_on(&new, 1, &sqlite(&new, "new"), &[]),
-        index_on(&new, 2, &sqlite(&new, "exported"), &["--from-export"]),
-    ];
-    let alice = new.alice.public();
-    for index in &indexes {
-        assert_eq!(balance(index, alice).await, new.audit().await.unspent as i128);
-        assert_eq!(balance(index, alice).await, 120);
-        assert_statement_adds_up(index, alice, "").await;
-    }
-    assert_eq!(number(&indexes[0].api.get(alice, "statement").await.unwrap()["covered"]), 100);
 }
 
 #[tokio::test(flavor = "multi_thread")]

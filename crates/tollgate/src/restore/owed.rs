@@ -1,0 +1,45 @@
+//! `tollgate restore owed`: the list by which the issuer can repay what a restore has dropped.
+
+use std::io::{BufWriter, Write, stdout};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tollgate_client::ConnectArgs;
+use tollgate_payment::Address;
+use tollgate_restore::Owed;
+
+use super::{PLAN, PlanFile};
+
+/// List what each owner has lost by the dropped payments, as a file for `tollgate import`
+///
+/// It asks the new cluster which of them were sent again, so it works only once all have expired. It cannot know of a payer who has
+/// signed a new payment instead. docs/upgrade-and-restore.md explains the columns.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The plan that was approved
+    #[arg(long, value_name = "FILE", default_value = PLAN)]
+    plan: PathBuf,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let owed = PlanFile::read(&args.plan)?.plan.owed(&args.connect.client()?).await?;
+    let mut list = BufWriter::new(stdout().lock());
+    // `import` refuses an amount that a number follows, since the two may be one.
+    writeln!(list, "owner,regained,unsure,amount")?;
+    for (owner, Owed { amount, unsure, regained }) in &owed {
+        writeln!(list, "{},{regained},{unsure},{amount}", Address(*owner))?;
+    }
+    list.flush()?;
+    let total = |column: fn(&Owed) -> u128| owed.values().map(column).sum::<u128>();
+    eprintln!(
+        "Importing this list mints {}. A further {} is unsure, and owners have regained {}.\n\
+         First take out what payers have paid again with new payments, or it is paid twice.",
+        total(|it| it.amount),
+        total(|it| it.unsure),
+        total(|it| it.regained)
+    );
+    Ok(())
+}
