@@ -27,7 +27,7 @@ pub(crate) fn survey(
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
         settings: cluster.settings,
-        format: cluster.view.format,
+        format: cluster.view.format.as_opened(),
         traffic: cluster.hosts.iter().map(ShardHost::traffic).sum::<Traffic>().status(),
         zones: zones(&nodes),
         witnesses: Vec::new(),

@@ -11,8 +11,6 @@ use tollgate_topology::{ClientId, GroupId, NodeId, Now, Route};
 
 use crate::{LaneMessage, full_nodes::FullNodes};
 
-/// The first format in which a shard can note who made a coin, and a node can tell of its room.
-const MAKERS_FORMAT: u16 = 26;
 /// This much does not count as free, since payments go on filling buffers until they are archived.
 const BUFFER_BYTES: u64 = 64 << 20;
 /// Nobody is over a quota while there is more room than this, so a node need not tell of it.
@@ -24,7 +22,6 @@ pub(crate) struct Quotas {
     view_version: Option<u64>,
     /// The clients that have a rate limit in that view.
     clients: Arc<BTreeSet<ClientId>>,
-    notes_makers: bool,
     room_percent: u8,
     others: FullNodes<u8>,
     announce_at: Now,
@@ -39,13 +36,12 @@ impl Quotas {
         let free_bytes = memory.free_bytes().saturating_sub(BUFFER_BYTES);
         let percent = free_bytes.saturating_mul(100) / memory.used_bytes.max(1);
         self.room_percent = percent.try_into().unwrap_or(u8::MAX);
-        self.notes_makers = view.format.uses(MAKERS_FORMAT);
         self.others.tick(now);
     }
 
     /// One message for each node that shares a shard with this lane, if they are due.
     pub fn announce(&mut self, now: Now, routes: &[Route]) -> BTreeMap<NodeId, LaneMessage> {
-        if !self.notes_makers || self.room_percent > AMPLE_ROOM_PERCENT || now < self.announce_at {
+        if self.room_percent > AMPLE_ROOM_PERCENT || now < self.announce_at {
             return BTreeMap::new();
         }
         self.announce_at = now + ANNOUNCE_EVERY;
@@ -61,7 +57,6 @@ impl Quotas {
     pub fn of(&self, group: GroupId, routes: &[Route]) -> CoinQuota {
         CoinQuota {
             clients: self.clients.clone(),
-            notes_makers: self.notes_makers,
             room_percent: self.others.of_members(group, routes).fold(self.room_percent, u8::min).into(),
         }
     }
@@ -76,7 +71,7 @@ fn a_quota_goes_by_the_member_with_the_least_room() {
         Route { group, range: IdRange::ALL, membership, term: 1, leader: None }
     };
     let routes = [route(0, [1, 2]), route(1 << 31, [1, 3])];
-    let with_room = |room_percent| Quotas { room_percent, notes_makers: true, ..Quotas::default() };
+    let with_room = |room_percent| Quotas { room_percent, ..Quotas::default() };
     let (mut leader, mut follower) = (with_room(60), with_room(5));
     let rooms = |quotas: &Quotas| routes.each_ref().map(|it| quotas.of(it.group, &routes).room_percent);
 

@@ -54,7 +54,7 @@ pub enum Write {
     Reserve { key: PaymentId, value: [u8; 32], client: ClientId },
     /// Sent to the shard that has prefix `at`: this is who may mint, unless it knows of a later step. The reply is its watermark.
     SetTenure { at: u32, tenure: Box<crate::Tenure> },
-    /// Made by the leader itself, in format 25 only: the client has added this many more coins.
+    /// Only in logs of format 25: the client has added this many more coins.
     Charge { client: ClientId, coins: u64 },
     /// Made by the leader itself: this client's payment has made this coin. Since format 26.
     NoteMaker { tag: tollgate_coins::CoinTag, amount: tollgate_payment::Amount, client: ClientId },

@@ -14,8 +14,6 @@ use tollgate_topology::{LogHash, Position, ReplicaId};
 use crate::codec::encode;
 use crate::hashes::HashedPosition;
 
-/// The first format in which lineages are stored and compared.
-pub(crate) const LINEAGE_FORMAT: u16 = 26;
 const MAX_ERAS: usize = 4096;
 /// More entries than a leader makes before it notices that a member is silent.
 const MAX_HASHES: usize = 4096;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// The newest format of this build, with which it founds a cluster. The archive and payments have versions of their own.
 ///
 /// Once a release has this format, no type in it may change. CONTRIBUTING.md says how to begin the next.
-pub const FORMAT: u16 = 26;
+pub const FORMAT: u16 = 27;
 
 /// The formats that a build, or a process, can work in. Both ends count.
 #[derive(
@@ -67,6 +67,12 @@ impl ClusterFormat {
         self.in_use >= format
     }
 
+    /// The format in which this build works on what a cluster has stored. It reads format 25, but goes on in 26. So a process
+    /// that opens such a disk must first save this there, which shuts out the builds that lack 26.
+    pub fn as_opened(self) -> Self {
+        if self.in_use == 25 { self.merge(Self::at(26)) } else { self }
+    }
+
     /// Adds a step, which may be late or repeated.
     pub fn merge(self, step: Self) -> Self {
         Self { in_use: self.in_use.max(step.in_use), required: self.required.max(step.required) }
@@ -90,7 +96,7 @@ impl ClusterFormat {
 
     /// Says why a build with these formats may not run in the cluster.
     pub fn check(self, build: Formats) -> Result<(), String> {
-        let Self { in_use, required } = self;
+        let Self { in_use, required } = self.as_opened();
         if required > build.newest {
             Err(format!(
                 "the cluster was upgraded to format {required}, and this build has only {build}. Install the newer build again"

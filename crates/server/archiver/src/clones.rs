@@ -20,7 +20,6 @@ use tollgate_witness::{ClusterId, ProbeSearch};
 use crate::archiver::Archiver;
 use crate::zones::take_zones_in_turn;
 
-const FIRST_FORMAT: u16 = 26;
 /// A witness has longer for a store that is slow at this node.
 const LOOK_WITHIN: Duration = Duration::from_secs(2);
 /// So many witnesses that agree settle it, and so one that has the wrong stores stops nothing while the others answer.
@@ -106,7 +105,7 @@ pub(crate) async fn ask_witnesses(
     probe: Probe,
 ) -> Result<(), Error> {
     let (view, archive) = (archiver.view.borrow().clone(), &archiver.archive);
-    if archive.discards() || !view.format.uses(FIRST_FORMAT) {
+    if archive.discards() {
         return archive.denial.note(store, Tally { asked: 1, heard: 1, seeing: 1, blind: 0 });
     }
     let patience = LOOK_WITHIN + 4 * archive.lease.slowness(store);

@@ -74,7 +74,13 @@ impl DataDir {
         match decode::<Place>(self.pair(PLACE).load(VERSION))? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
             None if has_been_opened(&self.0)? => Err(damaged("the place file is missing")),
-            _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
+            _ => {
+                if join_info.view.format != join_info.view.format.as_opened() {
+                    let _lock = self.lock()?;
+                    self.save_view(&join_info.view)?;
+                }
+                Ok(Found::Own(Box::new(join_info), self.open(config)?))
+            }
         }
     }
 
@@ -217,7 +223,8 @@ impl DataDir {
     }
 
     pub fn save_view(&self, view: &View) -> Result<(), Failure> {
-        [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), view))
+        let view = View { format: view.format.as_opened(), ..view.clone() };
+        [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), &view))
     }
 }
 

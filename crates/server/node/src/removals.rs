@@ -14,9 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_directory::{NodeRecord, View};
 use tollgate_operator::Removals;
 use tollgate_pki::Identity;
-use tollgate_witness::{
-    ClusterId, REVOCATIONS_FORMAT, StoreOpener, WitnessClient, revoked_at_witness, revoked_in_archive,
-};
+use tollgate_witness::{ClusterId, StoreOpener, WitnessClient, revoked_at_witness, revoked_in_archive};
 
 use crate::peer_call::Wanted;
 use crate::peer_views::{self, PeerViews};
@@ -34,9 +32,8 @@ pub async fn learn(
     identity: &Identity,
     (cluster, view): (ClusterId, &View),
 ) -> anyhow::Result<BTreeSet<String>> {
-    let archived = revoked_in_archive(&config.store_openers()?, Some(cluster)).await;
-    if archived.is_some() || !view.format.uses(REVOCATIONS_FORMAT) {
-        return Ok(archived.unwrap_or_default());
+    if let Some(archived) = revoked_in_archive(&config.store_openers()?, Some(cluster)).await {
+        return Ok(archived);
     }
     let ask = async |witness| revoked_at_witness(identity, config.peer_ip(), cluster, &witness).await;
     Ok(join_all(witness_addresses(view).map(ask)).await.into_iter().flatten().flatten().collect())
@@ -53,11 +50,6 @@ impl Removals for RemovalCheck {
     fn enforce(&self, view: Arc<View>) -> BoxFuture<'_, Result<(), String>> {
         Box::pin(async move {
             let revoked = BTreeSet::from_iter(view.revoked_names().map(String::from));
-            if !view.format.uses(REVOCATIONS_FORMAT) {
-                // A dead node must be removed before the raise, so this cannot wait for that.
-                tracing::warn!("witnesses take a removed certificate until you have run `tollgate upgrade`");
-                return Ok(());
-            }
             self.witnesses.revoke(revoked.clone());
             let deadline = Instant::now() + SPREAD_WITHIN;
             loop {

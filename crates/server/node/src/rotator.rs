@@ -13,7 +13,7 @@ use tollgate_lane::{Op, ShardReply, Tenure, Write};
 use tollgate_operator::AdminLanes;
 use tollgate_payment::{Ledger, Rotation};
 use tollgate_topology::{ClientId, NodeId, Route};
-use tollgate_witness::{ROTATIONS_FORMAT, WitnessClient};
+use tollgate_witness::WitnessClient;
 
 use crate::lanes::Lanes;
 
@@ -50,11 +50,9 @@ impl Rotator {
                 .store_rotation(rotation.clone())
                 .await?
                 .context("it needs every store of the archive")?;
-            if view.format.uses(ROTATIONS_FORMAT) {
-                // A witness has synced it once it answers. A silent one hears of it before any node's next mark.
-                self.witnesses.note_rotation(number);
-                join_all(view.witnesses.present().map(|it| self.witnesses.status(it.id))).await;
-            }
+            // A witness has synced it once it answers. A silent one hears of it before any node's next mark.
+            self.witnesses.note_rotation(number);
+            join_all(view.witnesses.present().map(|it| self.witnesses.status(it.id))).await;
         }
         // A silent shard must not keep the others from stopping the old issuer.
         let watermarks =

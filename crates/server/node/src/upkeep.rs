@@ -16,7 +16,7 @@ use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
 use tollgate_process as process;
 use tollgate_topology::NodeId;
-use tollgate_witness::{REVOCATIONS_FORMAT, ROTATIONS_FORMAT, WitnessAddress, WitnessClient};
+use tollgate_witness::{WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
 use crate::footprint::{Footprint, forgo_huge_pages, purge};
@@ -138,12 +138,8 @@ impl ViewFollower {
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
         self.witnesses.set_addresses(witness_addresses(view));
         trust(&self.identity, view);
-        if view.format.uses(REVOCATIONS_FORMAT) {
-            self.witnesses.revoke(view.revoked_names().map(String::from).collect());
-        }
-        if view.format.uses(ROTATIONS_FORMAT) {
-            self.witnesses.note_rotation(view.rotations.finished().len() as u32);
-        }
+        self.witnesses.revoke(view.revoked_names().map(String::from).collect());
+        self.witnesses.note_rotation(view.rotations.finished().len() as u32);
         self.access.update_keyring(view);
     }
 }

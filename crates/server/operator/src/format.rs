@@ -21,7 +21,7 @@ pub async fn raise<F: Future<Output = Result<(), ApiError>>>(
     take_step: impl Fn(ClusterFormat) -> F,
 ) -> Result<FormatRaise, ApiError> {
     let (mut views, deadline) = (node.view.clone(), Instant::now() + RAISE_WITHIN);
-    let from = views.borrow().format.in_use;
+    let from = views.borrow().format.as_opened().in_use;
     loop {
         let view = views.borrow().clone();
         // Witnesses have no view. The roll call shows any that misses this.
@@ -36,7 +36,7 @@ pub async fn raise<F: Future<Output = Result<(), ApiError>>>(
         let (step, is_late) = (format.next(), Instant::now() >= deadline);
         if unready.is_empty() && !is_late {
             take_step(step).await?;
-            _ = timeout_at(deadline, views.wait_for(|view| view.format != format)).await;
+            _ = timeout_at(deadline, views.wait_for(|view| view.format.as_opened() != format)).await;
         } else if !has_begun && !is_late {
             let message = format!("the format stays {from}, since {}", unready.join("; "));
             return Err(ApiError::new(StatusCode::CONFLICT, "refused", message));

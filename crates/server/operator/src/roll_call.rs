@@ -87,5 +87,13 @@ pub async fn take(node: &Operator) -> RollCall {
     nodes.sort_by_key(|it| it.id);
     let shards = view.shards.routes();
     let shards_led = shards.iter().filter(|it| led.contains(&it.group)).count();
-    RollCall { caller, format: view.format, nodes, witnesses, shards: shards.len(), shards_led, alarms }
+    RollCall {
+        caller,
+        format: view.format.as_opened(),
+        nodes,
+        witnesses,
+        shards: shards.len(),
+        shards_led,
+        alarms,
+    }
 }

@@ -31,8 +31,6 @@ use crate::restartable::Restart;
 use crate::{audit, coalesce, console, guards, issuers, restartable, roll_call, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// The first format in which a revoked credential can keep its name.
-const KEPT_NAMES_FORMAT: u16 = 26;
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
 
 type ThisNode = State<Arc<Operator>>;
@@ -349,9 +347,7 @@ async fn issue(
 }
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    let (name, keeps_name) = (param(name)?, node.view.borrow().format.uses(KEPT_NAMES_FORMAT));
-    let command =
-        if keeps_name { DirectoryCommand::BeginRevoke(name) } else { DirectoryCommand::Revoke(name) };
+    let command = DirectoryCommand::BeginRevoke(param(name)?);
     let reply = give(&node, &headers, command).await.map_err(refused)?;
     let CommandReply::Revoked { version, token_sha256 } = reply else {
         unreachable!("{reply:?} answers another command")
@@ -372,7 +368,7 @@ async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Resu
         return Err(directory_unavailable(message));
     }
     // An error would invite a repeat, although the name may be free. If it is not, `issue` says what to do.
-    if keeps_name && let Err(error) = node.lanes.command(DirectoryCommand::EndRevoke(token_sha256)).await {
+    if let Err(error) = node.lanes.command(DirectoryCommand::EndRevoke(token_sha256)).await {
         tracing::warn!(%error, "a revoked credential may have kept its name");
     }
     Ok(StatusCode::NO_CONTENT)

@@ -29,7 +29,6 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_PATIENCE: Duration = Duration::from_secs(16);
 /// How many requests wait for a dial. The oldest are dropped.
 const MAX_WAITING: usize = 32;
-const RECEIPTS_FORMAT: u16 = 26;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WitnessAddress {
@@ -169,7 +168,7 @@ impl WitnessClient {
         self.status_after(witness, Messages::of(&Request::RequireFormat(format))).await
     }
 
-    /// Tells every witness that these certificates are revoked. [`crate::REVOCATIONS_FORMAT`] must be in use.
+    /// Tells every witness that these certificates are revoked.
     pub fn revoke(&self, names: BTreeSet<String>) {
         if !self.caller.revoked.read().is_superset(&names) {
             self.caller.revoked.write().extend(names);
@@ -178,7 +177,7 @@ impl WitnessClient {
         }
     }
 
-    /// Tells every witness that all stores have this rotation. [`crate::ROTATIONS_FORMAT`] must be in use.
+    /// Tells every witness that all stores have this rotation.
     pub fn note_rotation(&self, number: u32) {
         if self.caller.last_rotation.fetch_max(number, Relaxed) < number {
             let messages = Messages::of(&Request::NoteRotation(number));
@@ -280,9 +279,7 @@ impl Line {
     }
 
     async fn run(&self, caller: &Caller, reader: ChannelReader, patience: Duration) -> io::Error {
-        // The handshake has shown that the witness's build has the oldest format that this process offers.
-        let may_remind = tollgate_process::offered_formats().oldest >= RECEIPTS_FORMAT;
-        if let Some(receipt) = self.receipt.lock().filter(|_| may_remind) {
+        if let Some(receipt) = *self.receipt.lock() {
             reader.channel.ask(&Messages::of(&Request::Remind(receipt)));
         }
         if !caller.revoked.read().is_empty() {

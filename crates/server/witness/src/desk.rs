@@ -17,9 +17,8 @@ use tollgate_witness_rules::{Gathering, MarkReply, Witness};
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
 use crate::hearing::Hearing;
-use crate::revoked::REVOCATIONS_FORMAT;
 use crate::uncopied::Uncopied;
-use crate::wire::{ROTATIONS_FORMAT, Reply, Request, WitnessStatus};
+use crate::wire::{Reply, Request, WitnessStatus};
 
 type AfterSync = Box<dyn FnOnce() + Send>;
 
@@ -247,11 +246,6 @@ impl Desk {
         if self.witness.revoked().len() > self.refused {
             self.refused = self.witness.revoked().len();
             self.identity.revoke(self.witness.revoked().clone());
-            // A new disk begins in the oldest format.
-            self.disk.require_format(REVOCATIONS_FORMAT, &mut self.witness)?;
-        }
-        if self.witness.last_rotation() > 0 {
-            self.disk.require_format(ROTATIONS_FORMAT, &mut self.witness)?;
         }
         let began = Instant::now();
         let bytes = self.disk.sync(&mut self.witness)?;

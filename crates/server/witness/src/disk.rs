@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_durable::{Draft, Readers};
 use tollgate_process::{note_required_format, offered_formats};
+use tollgate_topology::ClusterFormat;
 use tollgate_witness_rules::{DiskId, Record, Witness};
 
 use crate::ClusterId;
@@ -61,7 +62,7 @@ impl Disk {
             create_disk(data_dir, cluster, name, rand::random(), offered_formats().oldest)?;
             anyhow::Ok(SyncedFile::open(&path)?)
         };
-        let (file, writes) = match SyncedFile::open(&path) {
+        let (mut file, writes) = match SyncedFile::open(&path) {
             Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 tracing::warn!("this witness has no marks, and begins with a new disk");
                 begin_again()?
@@ -84,8 +85,12 @@ impl Disk {
             label.name,
             label.cluster
         );
-        note_required_format(file.format());
-        Ok((Self { id: label.disk, file, _lock: lock }, decode(&writes.concat())?))
+        let (records, format) = (writes.concat(), ClusterFormat::at(file.format()).as_opened().required);
+        if format > file.format() {
+            file.rewrite(format, &records)?;
+        }
+        note_required_format(format);
+        Ok((Self { id: label.disk, file, _lock: lock }, decode(&records)?))
     }
 
     /// Shuts builds that lack this format out of the disk. It does nothing if this build is one of them.

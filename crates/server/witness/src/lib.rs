@@ -26,6 +26,6 @@ pub use copies::StoreOpener;
 pub use disk::{MARKS, create_disk};
 pub use lookout::ProbeSearch;
 pub use operator::{admit_restore, last_rotation, read_marks, retire};
-pub use revoked::{REVOCATIONS_FORMAT, revoked_at_witness, revoked_in_archive};
+pub use revoked::{revoked_at_witness, revoked_in_archive};
 pub use server::{WitnessConfig, WitnessServer};
-pub use wire::{ClusterId, ROTATIONS_FORMAT, WitnessStatus};
+pub use wire::{ClusterId, WitnessStatus};

@@ -32,7 +32,7 @@ pub struct ProbeSearch {
 }
 
 impl ProbeSearch {
-    /// Whether the witness at `address` finds the probe in a store, or `None` if it can read none. Format 26 must be in use.
+    /// Whether the witness at `address` finds the probe in a store, or `None` if it can read none.
     pub async fn at(
         self,
         (identity, from): (&Identity, IpAddr),

@@ -38,7 +38,7 @@ pub async fn admit_restore(
     }
 }
 
-/// The number of the issuer's last rotation that the witness has heard of. It must have [`crate::ROTATIONS_FORMAT`].
+/// The number of the issuer's last rotation that the witness has heard of.
 pub async fn last_rotation(authority: &Authority, cluster: ClusterId, address: &str) -> io::Result<u32> {
     match call(authority, cluster, address, Request::NoteRotation(0)).await? {
         Reply::LastRotation(number) => Ok(number),

@@ -18,8 +18,6 @@ use crate::operator::exchange;
 use crate::wire::{Reply, Request};
 use crate::{ClusterId, StoreOpener, WitnessAddress};
 
-/// The first format in which witnesses know of revoked certificates.
-pub const REVOCATIONS_FORMAT: u16 = 26;
 /// Payments must go on without the archive, so a start cannot wait for it for long.
 const READ_WITHIN: Duration = Duration::from_secs(2);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -55,7 +53,7 @@ async fn await_store(store: &StoreOpener, cluster: ClusterId) -> BTreeSet<String
     }
 }
 
-/// The names that one witness refuses. [`REVOCATIONS_FORMAT`] must be in use.
+/// The names that one witness refuses.
 pub async fn revoked_at_witness(
     identity: &Identity,
     from: IpAddr,

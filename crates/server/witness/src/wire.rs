@@ -10,9 +10,6 @@ use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Receipt, Stan
 
 use crate::ProbeSearch;
 
-/// The first format in which witnesses know of the issuer's rotations.
-pub const ROTATIONS_FORMAT: u16 = 26;
-
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]

@@ -118,7 +118,10 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
 
 #[test]
 fn the_promises_hold_before_the_format_is_raised() {
-    assert_eq!(run_all(0..50, 1, |seed| Scenario::StormInFormat(25).run(seed)).failures, []);
+    assert_eq!(
+        run_all(0..50, 1, |seed| Scenario::StormInFormat(tollgate_topology::FORMAT - 1).run(seed)).failures,
+        []
+    );
 }
 
 #[test]

@@ -290,6 +290,11 @@ async fn what_the_format_before_has_stored_opens_in_place() {
     open_in_place(Formats::OF_THIS_BUILD.oldest).await;
 }
 
+#[tokio::test]
+async fn what_format_25_has_stored_opens_in_place() {
+    open_in_place(25).await;
+}
+
 async fn open_in_place(format: u16) {
     let mut old = Released::unpack(&format!("format-{format}")).await;
     old.start_in_place().await;
@@ -297,7 +302,17 @@ async fn open_in_place(format: u16) {
     check_tokens(&old);
     let last = spend_everything(&old);
     check_cursor(&old, "feed.cursor", "before-cursor.jsonl", &last).await;
+    for node in old.local.nodes() {
+        let saved = tollgate_node::DataDir(node.data_dir()).load().unwrap().unwrap().view.format;
+        assert_eq!(
+            saved.required,
+            format.max(Formats::OF_THIS_BUILD.oldest),
+            "the disk lets an old build in"
+        );
+    }
     check_after_crash(&mut old, "1657", 5).await;
+    succeed(&mut old.command("upgrade"));
+    assert_eq!(old.run("status")["format"]["in_use"], FORMAT);
     for node in old.local.nodes() {
         let names =
             fs::read_dir(node.data_dir()).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());

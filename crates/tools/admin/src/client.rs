@@ -201,12 +201,8 @@ impl Admin {
     }
 
     /// Succeeds once no node or witness takes the certificate with this name, which the directory has revoked.
-    /// In format 25 there is nothing to wait for, and a node of 1.0.0 lacks the route.
     pub async fn await_removal(&self, name: &str) -> Result<(), Error> {
-        match self.act(self.request(Method::GET, &format!("/v1/admin/removals/{name}"))).await {
-            Err(Error::Refused { code, .. }) if code == "no_such_route" => Ok(()),
-            outcome => outcome,
-        }
+        self.act(self.request(Method::GET, &format!("/v1/admin/removals/{name}"))).await
     }
 
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {

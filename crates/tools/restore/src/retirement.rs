@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tollgate_multiraft::LastMarks;
 use tollgate_pki::Authority;
 use tollgate_topology::{GroupId, IdRange, Incarnation};
-use tollgate_witness::{ClusterId, ROTATIONS_FORMAT, last_rotation, read_marks, retire};
+use tollgate_witness::{ClusterId, last_rotation, read_marks, retire};
 use tollgate_witness_rules::{
     Abandonment, Bounds, DiskId, Mark, Quorum, Roster, Standing, WitnessId, WitnessStart,
 };
@@ -56,10 +56,7 @@ impl Testimony {
                 true => retire(authority, cluster, address).await?,
                 false => read_marks(authority, cluster, address).await?,
             };
-            let rotation = match status.formats.newest >= ROTATIONS_FORMAT {
-                true => last_rotation(authority, cluster, address).await?,
-                false => 0,
-            };
+            let rotation = last_rotation(authority, cluster, address).await?;
             std::io::Result::Ok((status, marks, rotation))
         };
         let mut testimony = Self::default();

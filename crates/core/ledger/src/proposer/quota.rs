@@ -16,11 +16,7 @@ use tollgate_payment::{MAX_OUTPUTS, Payment};
 use tollgate_topology::{ClientId, IdRange};
 
 use super::capacity::growth;
-use crate::{
-    Write,
-    state::{COINS_PER_SAMPLE, Makers},
-    step::CommitStep,
-};
+use crate::{Write, state::Makers, step::CommitStep};
 
 /// A client may account for this many times as much as is still free.
 const QUOTA_PER_FREE_COIN: u64 = 4;
@@ -38,14 +34,11 @@ pub struct CoinQuota {
     pub clients: Arc<BTreeSet<ClientId>>,
     /// By how many percent the shard could grow, if all the node's shards did.
     pub room_percent: u64,
-    /// Whether the cluster's format has [`Write::NoteMaker`]. Until then a shard counts by [`Write::Charge`].
-    pub notes_makers: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Growth {
     clients: Arc<BTreeSet<ClientId>>,
-    notes_makers: bool,
     unlogged: Vec<Write>,
     /// The coins whose makers are on their way through the log.
     unapplied: BTreeSet<CoinTag>,
@@ -80,8 +73,6 @@ impl Growth {
             if Makers::is_sampled(tag) && self.clients.contains(&client) {
                 if let Some(credit @ 1..) = self.credits.get_mut(&client) {
                     *credit -= 1;
-                } else if !self.notes_makers {
-                    self.unlogged.push(Write::Charge { client, coins: COINS_PER_SAMPLE });
                 } else {
                     self.unapplied.insert(tag);
                     self.unlogged.push(Write::NoteMaker { tag, amount: output.amount(), client });
@@ -118,21 +109,13 @@ impl Growth {
     pub fn admits(&self, client: ClientId, payment: &Payment, range: IdRange, makers: &Makers) -> bool {
         let Some(&ceiling) = self.ceilings.get(&client) else { return true };
         let growth = growth(range, payment);
-        let fits = self.coins_of(client, makers) + growth <= ceiling;
+        let fits = makers.coins_of(client) + growth <= ceiling;
         growth == 0 || (fits && payment.output_count() <= payment.input_count())
-    }
-
-    fn coins_of(&self, client: ClientId, makers: &Makers) -> u64 {
-        if self.notes_makers {
-            makers.coins_of(client)
-        } else {
-            makers.charges.get(&client).copied().unwrap_or(0)
-        }
     }
 
     /// The shard holds this many `coins`.
     pub fn tick(&mut self, coins: u64, makers: &Makers, quota: &CoinQuota) {
-        (self.clients, self.notes_makers) = (quota.clients.clone(), quota.notes_makers);
+        self.clients = quota.clients.clone();
         let (free, former) =
             (coins.saturating_mul(quota.room_percent) / 100, std::mem::take(&mut self.ceilings));
         // Nobody can be over then.
@@ -140,7 +123,7 @@ impl Growth {
             return;
         }
         let limited = makers.clients().filter(|client| quota.clients.contains(client));
-        let counts = Vec::from_iter(limited.map(|client| (client, self.coins_of(client, makers))));
+        let counts = Vec::from_iter(limited.map(|client| (client, makers.coins_of(client))));
         let (room, clients) =
             (free + counts.iter().map(|(_, made)| made).sum::<u64>(), self.clients.len() as u64);
         let reserve = room / RESERVED_ONE_IN / clients;

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use tollgate_coins::CoinTag;
 use tollgate_topology::{ClientId, IdRange};
 
-pub(crate) const COINS_PER_SAMPLE: u64 = 256;
+const COINS_PER_SAMPLE: u64 = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Makers {
     of_sample: BTreeMap<CoinTag, ClientId>,
     /// How many of those each client has. None is zero.
     samples: BTreeMap<ClientId, u64>,
-    /// Format 25 has only these: how many coins each client has added. They never fall.
+    /// What format 25 counted. It decides nothing, but replicas must agree on all of their state.
     pub charges: BTreeMap<ClientId, u64>,
 }
 
@@ -55,7 +55,7 @@ impl Makers {
     }
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
-        self.samples.keys().chain(self.charges.keys().filter(|it| !self.samples.contains_key(it))).copied()
+        self.samples.keys().copied()
     }
 
     pub fn capture(&self) -> Vec<(CoinTag, ClientId)> {

@@ -18,14 +18,13 @@ struct Site {
     shard: FullShard,
     limited: RangeInclusive<u32>,
     room: u64,
-    notes_makers: bool,
 }
 
 impl Site {
     fn new(limited: RangeInclusive<u32>) -> Self {
         let mut shard = FullShard::with_coins(0);
         shard.leader.is_full = false;
-        Self { shard, limited, room: ROOM_COINS, notes_makers: true }
+        Self { shard, limited, room: ROOM_COINS }
     }
 
     fn coins(&self) -> u64 {
@@ -39,7 +38,7 @@ impl Site {
         let commit = self.shard.commit(here, elsewhere, made);
         let leader = &mut self.shard.leader;
         leader.wait(50);
-        leader.shard.set_quota(&CoinQuota { clients, room_percent, notes_makers: self.notes_makers });
+        leader.shard.set_quota(&CoinQuota { clients, room_percent });
         leader.client = ClientId(client);
         let reply = leader.call(commit.clone());
         leader.round();
@@ -77,15 +76,7 @@ impl Site {
 
 #[test]
 fn a_quota_stops_only_the_hoarder_and_outlasts_its_leader() {
-    stop_a_hoarder(Site::new(HOARDER..=SHOP));
-}
-
-#[test]
-fn a_quota_holds_before_the_format_is_raised() {
-    stop_a_hoarder(Site { notes_makers: false, ..Site::new(HOARDER..=SHOP) });
-}
-
-fn stop_a_hoarder(mut site: Site) {
+    let mut site = Site::new(HOARDER..=SHOP);
     site.hoard(HOARDER);
     assert!((75_000..85_000).contains(&site.coins()), "{}", site.coins());
     assert_eq!([HOARDER, SHOP].map(|client| site.buy(client)), [FULL, ACCEPTED]);

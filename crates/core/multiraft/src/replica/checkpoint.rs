@@ -4,11 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClusterFormat, GroupId, Now, ReplicaId};
+use tollgate_topology::{GroupId, Now, ReplicaId};
 
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::{CheckpointPace, Draws, LogWriter};
-use crate::lineage::LINEAGE_FORMAT;
 use crate::log::RaftLog;
 use crate::piece_chain::PieceChain;
 use crate::state::AppliedState;
@@ -99,13 +98,7 @@ impl<D: Disk> Checkpoints<D> {
         if horizon_lag_s > self.tuning.max_horizon_lag_s { urgency.max(due) } else { urgency }
     }
 
-    pub fn begin<M: StateMachine>(
-        &mut self,
-        now: Now,
-        draws: &mut Draws,
-        format: ClusterFormat,
-        state: &mut AppliedState<M>,
-    ) {
+    pub fn begin<M: StateMachine>(&mut self, now: Now, draws: &mut Draws, state: &mut AppliedState<M>) {
         let header = state.header();
         self.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
@@ -113,7 +106,7 @@ impl<D: Disk> Checkpoints<D> {
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
         state.log_bytes = draws.random().random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
         let stage = CaptureStage::Resting(now);
-        let prefix = format.uses(LINEAGE_FORMAT).then(|| state.lineage.to_prefix());
+        let prefix = Some(state.lineage.to_prefix());
         self.capture = Some(Capture {
             header,
             token: draws.token(),

@@ -4,7 +4,7 @@
 
 use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, Now, ReplicaId};
 
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
@@ -43,13 +43,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state().map_or(0, |state| state.machine.unwritten_page_bytes())
     }
 
-    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws, format: ClusterFormat) {
+    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws) {
         assert!(
             !self.fetcher.is_fetching() && !self.is_capturing(),
             "a replica writes one checkpoint at a time"
         );
         let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
-        self.checkpoints.begin(now, draws, format, state);
+        self.checkpoints.begin(now, draws, state);
     }
 
     pub(super) fn abandon_capture(&mut self) {

@@ -11,7 +11,7 @@
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClusterFormat, Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
 use super::lifecycle::{Deletion, Fork};
@@ -20,7 +20,7 @@ use crate::codec::encode;
 use crate::disk::Disk;
 use crate::group_entry::GroupEntry;
 use crate::io::{LogWriter, Outbox};
-use crate::lineage::{Attendance, HistoryEnd, LINEAGE_FORMAT};
+use crate::lineage::{Attendance, HistoryEnd};
 use crate::message::MessageBody;
 use crate::timeouts::{ALIVE_FOR, ASK_PARTNERS_EVERY};
 
@@ -48,14 +48,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         &mut self,
         now: Now,
         outbox: &mut Outbox,
-        format: ClusterFormat,
         members: impl Iterator<Item = NodeId>,
     ) -> bool {
         if self.is_kept_for_fork() {
             return false;
         }
         let in_doubt = self.state().filter(|it| !it.membership.has_removed(self.id));
-        let Some(end) = in_doubt.filter(|_| format.uses(LINEAGE_FORMAT)).map(|it| it.history_end()) else {
+        let Some(end) = in_doubt.map(|it| it.history_end()) else {
             return true;
         };
         match self.deletion {
@@ -70,8 +69,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Has a leader note in its log that a member has left or is back, one at a time. Call it at each tick.
-    pub(super) fn note_attendance(&mut self, now: Now, format: ClusterFormat) {
-        let may_note = format.uses(LINEAGE_FORMAT) && !self.raft.is_handing_over();
+    pub(super) fn note_attendance(&mut self, now: Now) {
+        let may_note = !self.raft.is_handing_over();
         let Some((leader, state)) = self.leadership(now).zip(self.state()).filter(|_| may_note) else {
             return;
         };

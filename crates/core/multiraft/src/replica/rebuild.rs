@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClusterFormat, NodeId, ReplicaId};
+use tollgate_topology::{NodeId, ReplicaId};
 
 use super::Replica;
 use crate::StateMachine;
@@ -92,7 +92,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does. If that would
     /// trade a survivor for a lost newcomer, the move is undone instead.
-    pub(super) fn remove_the_lost(&mut self, lost_nodes: &BTreeSet<NodeId>, format: ClusterFormat) {
+    pub(super) fn remove_the_lost(&mut self, lost_nodes: &BTreeSet<NodeId>) {
         let may_change = self.is_serving()
             && self.alone_in_term == self.raft.term()
             && !self.raft.is_changing()
@@ -101,8 +101,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let lost = match members.newcomer() {
             Some(newcomer) => {
                 let is_lost = |id: ReplicaId| lost_nodes.contains(&id.node);
-                (is_lost(newcomer) && !members.leaving.is_some_and(is_lost) && format.uses(26))
-                    .then_some(newcomer)
+                (is_lost(newcomer) && !members.leaving.is_some_and(is_lost)).then_some(newcomer)
             }
             None => self.missed_voters(lost_nodes).first().copied(),
         };

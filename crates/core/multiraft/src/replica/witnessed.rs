@@ -39,7 +39,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// The leader may be cut off from a witness that has restarted, which counts for nothing until a roster names it.
     fn tell_of_witness_starts(&self, io: &mut HostParts) {
-        let leader = self.raft.leader().filter(|&id| id != self.id && io.format.uses(26));
+        let leader = self.raft.leader().filter(|&id| id != self.id);
         let Some((leader, roster)) = leader.zip(self.state().map(|it| &it.roster)) else { return };
         let serving = roster.ids().filter_map(|id| io.witnesses.serving(io.now, id));
         let unnamed = Vec::from_iter(serving.filter(|&it| !roster.names(it)));

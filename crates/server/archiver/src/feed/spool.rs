@@ -18,8 +18,6 @@ use crate::peers::{ArchiveCall, Peers, SpoolQuery};
 use crate::upload::load_records;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// The first format with [`ArchiveCall::SpoolFront`].
-const FRONTS_FORMAT: u16 = 26;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum SpoolAnswer {
@@ -90,7 +88,7 @@ async fn front_of(feed: &Feed, shard: u32) -> Option<StreamCursor> {
     let (mut front, view) = (front_here(feed, shard).await, feed.archiver.view.borrow().clone());
     let mut peers =
         view.shards.route(shard).membership.nodes().filter(|it| *it != feed.archiver.settings.node);
-    while front.is_none() && view.format.uses(FRONTS_FORMAT) {
+    while front.is_none() {
         let answer = call(feed, peers.next()?, ArchiveCall::SpoolFront(shard)).await;
         front = answer.and_then(|it| borsh::from_slice(&it).ok()).flatten();
     }

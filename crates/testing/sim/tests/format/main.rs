@@ -7,7 +7,7 @@ use std::fs;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_lane::LaneMessage;
 use tollgate_sim::{Scenario, sample_messages};
-use tollgate_topology::{FORMAT, Formats};
+use tollgate_topology::FORMAT;
 use tollgate_witness_rules::{MarkReply, MarkRequest};
 
 fn path(format: u16) -> String {
@@ -35,8 +35,8 @@ fn the_messages_of_this_format_keep_their_bytes() {
 }
 
 #[test]
-fn the_messages_of_the_format_before_keep_their_bytes() {
-    check(Formats::OF_THIS_BUILD.oldest);
+fn the_messages_of_earlier_formats_keep_their_bytes() {
+    (25..FORMAT).for_each(check);
 }
 
 fn check(format: u16) {
