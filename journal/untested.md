@@ -8,7 +8,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | --- | --- |
 | A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
-| After a start from a backup and a restore, a reader keeps lost payments if it went on to the backup's own, and stopped exactly at a payment in every shard. | [entry](fixed-bugs/reader-keeps-what-a-backup-lacked.md) |
 | After such a restore, a webhook that was set after the cut could miss payments of a new epoch whose clocks are behind. | `Rewind::Loss` |
 | A paused process of the index could send from a database that was put back meanwhile. The copies of webhooks lack rival secrets. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 
@@ -34,7 +33,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A store whose calls take 1 to 3 s may get no copies of webhooks. A directory's locker is read whole for each page. A hung database can hold up other databases' merges. | `mirrors/working.rs` |
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
-| A reader with `since` that reconnects just after a skip, in a later epoch that was started from a backup, is told to go on from timestamp 0. A tester has shown it. A reader whose only place is in a shard from a lost split may wait for ever. | `FeedPlace::skip_to`, `feed/kept.rs` |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 

@@ -71,7 +71,7 @@ func advance(cursor *tollgatev1.FeedCursor, batch *tollgatev1.FeedBatch) error {
 		}
 		cursor.Places = slices.Replace(cursor.Places, i, i+1, batch.After...)
 	} else if len(batch.After) > 0 {
-		cursor.Ledger, cursor.Places = batch.Ledger, batch.After
+		cursor.Ledger, cursor.IssuedIn, cursor.Places = batch.Ledger, batch.IssuedIn, batch.After
 	}
 	return nil
 }

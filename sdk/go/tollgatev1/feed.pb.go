@@ -168,7 +168,10 @@ type FeedCursor struct {
 	Places []*FeedPlace           `protobuf:"bytes,4,rep,name=places,proto3" json:"places,omitempty"` // one for each shard
 	// To begin at the present: the reader's clock when it made the cursor, in Unix microseconds. Of the payments that a shard
 	// has when it is first read, those at or below this are left out. All that come later are given, whatever their timestamps.
-	Began         uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
+	// The epoch of the cluster that issued the cursor. If it is absent, that is the places' epoch. A cursor without places
+	// may name the epoch whose cluster gave its `since`.
+	IssuedIn      *uint32 `protobuf:"varint,6,opt,name=issued_in,json=issuedIn,proto3,oneof" json:"issued_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *FeedCursor) GetPlaces() []*FeedPlace {
 func (x *FeedCursor) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *FeedCursor) GetIssuedIn() uint32 {
+	if x != nil && x.IssuedIn != nil {
+		return *x.IssuedIn
 	}
 	return 0
 }
@@ -333,7 +343,9 @@ type FeedBatch struct {
 	// The places that replace `before`. There are several after a split.
 	After []*FeedPlace `protobuf:"bytes,3,rep,name=after,proto3" json:"after,omitempty"`
 	// Set when an epoch begins. Keep it in the cursor.
-	Ledger        []byte `protobuf:"bytes,4,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Ledger []byte `protobuf:"bytes,4,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Set when an epoch begins that is earlier than the cluster's own. Keep it in the cursor too.
+	IssuedIn      *uint32 `protobuf:"varint,5,opt,name=issued_in,json=issuedIn,proto3,oneof" json:"issued_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +406,13 @@ func (x *FeedBatch) GetLedger() []byte {
 		return x.Ledger
 	}
 	return nil
+}
+
+func (x *FeedBatch) GetIssuedIn() uint32 {
+	if x != nil && x.IssuedIn != nil {
+		return *x.IssuedIn
+	}
+	return 0
 }
 
 type FeedPayment struct {
@@ -478,26 +497,32 @@ const file_tollgate_v1_feed_proto_rawDesc = "" +
 	"\x11may_skip_archived\x18\x05 \x01(\bR\x0fmaySkipArchived\"7\n" +
 	"\vPrefixRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\aR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\aR\x04last\"\xb0\x01\n" +
+	"\x04last\x18\x02 \x01(\aR\x04last\"\xe0\x01\n" +
 	"\n" +
 	"FeedCursor\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\fR\x06ledger\x12.\n" +
 	"\x05range\x18\x02 \x01(\v2\x18.tollgate.v1.PrefixRangeR\x05range\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12.\n" +
 	"\x06places\x18\x04 \x03(\v2\x16.tollgate.v1.FeedPlaceR\x06places\x12\x14\n" +
-	"\x05began\x18\x05 \x01(\x04R\x05began\"\xbe\x01\n" +
+	"\x05began\x18\x05 \x01(\x04R\x05began\x12 \n" +
+	"\tissued_in\x18\x06 \x01(\rH\x00R\bissuedIn\x88\x01\x01B\f\n" +
+	"\n" +
+	"_issued_in\"\xbe\x01\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12.\n" +
 	"\x05range\x18\x02 \x01(\v2\x18.tollgate.v1.PrefixRangeR\x05range\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x19\n" +
-	"\bis_ended\x18\x06 \x01(\bR\aisEnded\"\xb7\x01\n" +
+	"\bis_ended\x18\x06 \x01(\bR\aisEnded\"\xe7\x01\n" +
 	"\tFeedBatch\x12.\n" +
 	"\x06before\x18\x01 \x01(\v2\x16.tollgate.v1.FeedPlaceR\x06before\x124\n" +
 	"\bpayments\x18\x02 \x03(\v2\x18.tollgate.v1.FeedPaymentR\bpayments\x12,\n" +
 	"\x05after\x18\x03 \x03(\v2\x16.tollgate.v1.FeedPlaceR\x05after\x12\x16\n" +
-	"\x06ledger\x18\x04 \x01(\fR\x06ledger\"k\n" +
+	"\x06ledger\x18\x04 \x01(\fR\x06ledger\x12 \n" +
+	"\tissued_in\x18\x05 \x01(\rH\x00R\bissuedIn\x88\x01\x01B\f\n" +
+	"\n" +
+	"_issued_in\"k\n" +
 	"\vFeedPayment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -551,6 +576,8 @@ func file_tollgate_v1_feed_proto_init() {
 	if File_tollgate_v1_feed_proto != nil {
 		return
 	}
+	file_tollgate_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}
+	file_tollgate_v1_feed_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

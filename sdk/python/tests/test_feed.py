@@ -12,6 +12,7 @@ from conftest import Cluster, up
 
 from tollgate import Denied, RequestError, SecretKey
 from tollgate.feed import Accepted, FeedReader
+from tollgate.v1 import feed_pb2
 
 
 def reader(cluster: Cluster, token: str, owner: SecretKey, cursor: bytes | None = None) -> FeedReader:
@@ -61,6 +62,13 @@ def test_a_stored_cursor_that_is_cut_short_anywhere_is_refused(cluster: Cluster)
     for length in range(len(feed.cursor)):
         with pytest.raises(ValueError, match="cursor"):
             reader(cluster, token, shop, feed.cursor[:length])
+
+
+def test_a_stored_cursor_names_the_epoch_that_issued_it() -> None:
+    feed, place = FeedReader("http://127.0.0.1:1"), feed_pb2.FeedPlace(range={"last": 0xFFFF_FFFF})
+    feed._apply(feed_pb2.FeedBatch(ledger=bytes(16), after=[place], issued_in=2))
+    resumed = FeedReader("http://127.0.0.1:1", cursor=feed.cursor)
+    assert feed_pb2.FeedCursor.FromString(resumed.cursor).issued_in == 2
 
 
 def test_since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead(

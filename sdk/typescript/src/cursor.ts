@@ -38,7 +38,7 @@ export class Cursor {
     return others.reduce((lowest, watermark) => (watermark < lowest ? watermark : lowest), first);
   }
 
-  advance({ before, after, ledger }: FeedBatch) {
+  advance({ before, after, ledger, issuedIn }: FeedBatch) {
     if (before) {
       const held = this.#places.get(shardOf(before));
       if (!held || !equals(FeedPlaceSchema, held, before))
@@ -46,6 +46,7 @@ export class Cursor {
       this.#places.delete(shardOf(before));
     } else if (after.length > 0) {
       this.#start.ledger = ledger;
+      this.#start.issuedIn = issuedIn;
       this.#places.clear();
     }
     for (const place of after) this.#places.set(shardOf(place), place);

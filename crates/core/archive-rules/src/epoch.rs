@@ -80,9 +80,11 @@ impl Epoch {
     }
 
     /// The time at which this epoch cuts its predecessor, if that one's stream is known to be complete up to it at `position`.
+    /// A stream that the archive never had began with a split beyond the cut, and so is complete anywhere.
     pub fn cut_reached_at(&self, shard: u32, position: u64) -> Option<u64> {
         let EpochCut::Time(cut) = self.predecessor.as_ref()?.cut else { return None };
-        (position >= *self.opening.as_ref()?.old_ends.get(&shard)?).then_some(cut)
+        let ends = self.opening.as_ref().map(|it| &it.old_ends).filter(|ends| !ends.is_empty())?;
+        ends.get(&shard).is_none_or(|end| position >= *end).then_some(cut)
     }
 
     /// The first expiry for which this epoch's own sealed files answer.

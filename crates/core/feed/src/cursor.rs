@@ -19,6 +19,8 @@ pub struct FeedCursor {
     pub(crate) since: u64,
     /// See [`Self::at_present`]. It is zero for other cursors.
     pub(crate) began: u64,
+    /// See [`Self::issued_in`]. It is left out where the places' epoch says the same.
+    pub(crate) issued_in: Option<u32>,
     /// The place of each shard, keyed by the shard's first prefix.
     pub(crate) places: BTreeMap<u32, FeedPlace>,
 }
@@ -27,7 +29,13 @@ pub struct FeedCursor {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FeedBatch {
     /// An epoch begins with these shards.
-    Epoch { ledger: LedgerId, places: Vec<FeedPlace> },
+    Epoch {
+        ledger: LedgerId,
+        places: Vec<FeedPlace>,
+        /// The cluster's own epoch, if that is a later one. Nodes never send each other this kind of batch.
+        #[borsh(skip)]
+        issued_in: Option<u32>,
+    },
     /// One shard moves on, past these payments and any that were filtered out. A split leaves several places.
     Stream { before: FeedPlace, payments: Vec<Accepted>, after: Vec<FeedPlace> },
 }
@@ -81,7 +89,7 @@ impl Default for FeedCursor {
 impl FeedCursor {
     /// For the payments whose IDs lie in `range`, and whose timestamps are above `since`, in Unix microseconds.
     pub fn new(range: IdRange, since: u64) -> Self {
-        Self { ledger: None, range, since, began: 0, places: BTreeMap::new() }
+        Self { ledger: None, range, since, began: 0, issued_in: None, places: BTreeMap::new() }
     }
 
     /// For the payments that a shard accepts after it is first read, and any with timestamps above `clock`.
@@ -108,6 +116,17 @@ impl FeedCursor {
     /// `None` until the first batch.
     pub fn epoch(&self) -> Option<u32> {
         self.places().next().map(|place| place.epoch)
+    }
+
+    /// The epoch of the cluster that gave the cursor, which is later than [`Self::epoch`] while it reads a restored past.
+    /// If that cluster turns out to have gone back, the cursor is refused.
+    pub fn issued_in(&self) -> Option<u32> {
+        self.issued_in.max(self.epoch())
+    }
+
+    /// For a cursor whose `since` is a time that this epoch's cluster gave. That time is then doubted as its cursors are.
+    pub fn as_issued_in(self, epoch: u32) -> Self {
+        Self { issued_in: Some(epoch).filter(|it| Some(*it) > self.epoch()), ..self }
     }
 
     /// In the order of their ranges.
@@ -158,11 +177,12 @@ impl FeedCursor {
     }
 
     /// The batch that takes a cursor which [awaits an epoch](Self::awaits_epoch) into the next one.
-    pub fn begin_epoch(&self, ledger: LedgerId, epoch: &Epoch) -> FeedBatch {
+    pub fn begin_epoch(&self, ledger: LedgerId, epoch: &Epoch, cluster_epoch: u32) -> FeedBatch {
         let roots = epoch.roots.iter().filter(|root| root.range.overlaps(&self.range));
         let watermark = self.complete_until();
         let places = roots.map(|root| FeedPlace::origin(epoch.number, root.range, root.serial, watermark));
-        FeedBatch::Epoch { ledger, places: places.collect() }
+        let issued_in = Some(cluster_epoch).filter(|it| *it > epoch.number);
+        FeedBatch::Epoch { ledger, places: places.collect(), issued_in }
     }
 
     /// Moves the cursor past the batch. A batch that does not start exactly at the cursor would leave a gap or a
@@ -185,7 +205,9 @@ impl FeedCursor {
             return Err(FeedError::Unavailable("a batch does not follow on from the cursor".into()));
         }
         match batch {
-            FeedBatch::Epoch { ledger, .. } => (self.ledger, self.places) = (Some(*ledger), BTreeMap::new()),
+            FeedBatch::Epoch { ledger, issued_in, .. } => {
+                (self.ledger, self.issued_in, self.places) = (Some(*ledger), *issued_in, BTreeMap::new())
+            }
             FeedBatch::Stream { before, .. } => _ = self.places.remove(&before.shard()),
         }
         self.places.extend(places.iter().map(|place| (place.shard(), *place)));

@@ -65,6 +65,7 @@ impl From<&FeedCursor> for v1::FeedCursor {
             range: write_range(cursor.range),
             since: cursor.since,
             began: cursor.began,
+            issued_in: cursor.issued_in,
             places: cursor.places().map(write_place).collect(),
         }
     }
@@ -74,8 +75,11 @@ impl TryFrom<v1::FeedCursor> for FeedCursor {
     type Error = FeedError;
 
     fn try_from(message: v1::FeedCursor) -> Result<Self> {
-        let mut cursor =
-            Self { began: message.began, ..Self::new(read_range(message.range)?, message.since) };
+        let mut cursor = Self {
+            began: message.began,
+            issued_in: message.issued_in,
+            ..Self::new(read_range(message.range)?, message.since)
+        };
         if !message.places.is_empty() || !message.ledger.is_empty() {
             cursor.ledger = Some(LedgerId(array(&message.ledger, "a cursor's ledger ID")?));
         }
@@ -124,8 +128,8 @@ impl From<FeedBatch> for v1::FeedBatch {
     fn from(batch: FeedBatch) -> Self {
         let after = batch.places().iter().map(write_place).collect();
         match batch {
-            FeedBatch::Epoch { ledger, .. } => {
-                Self { after, ledger: ledger.0.to_vec().into(), ..Self::default() }
+            FeedBatch::Epoch { ledger, issued_in, .. } => {
+                Self { after, ledger: ledger.0.to_vec().into(), issued_in, ..Self::default() }
             }
             FeedBatch::Stream { before, payments, .. } => {
                 let write = |Accepted { id, serial, timestamp, signed }| v1::FeedPayment {
@@ -152,9 +156,11 @@ impl FeedBatch {
         Ok(match message.before {
             Some(before) => Some(Self::Stream { before: read_place(before)?, payments, after }),
             None if after.is_empty() => None,
-            None => {
-                Some(Self::Epoch { ledger: LedgerId(array(&message.ledger, "a ledger ID")?), places: after })
-            }
+            None => Some(Self::Epoch {
+                ledger: LedgerId(array(&message.ledger, "a ledger ID")?),
+                places: after,
+                issued_in: message.issued_in,
+            }),
         })
     }
 }

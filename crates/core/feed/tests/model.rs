@@ -155,8 +155,11 @@ fn filter_of(cursor: &FeedCursor) -> FeedFilter {
 
 fn next_batch(ledger: &[ModelEpoch], cursor: &FeedCursor, which: usize, count: usize) -> FeedBatch {
     if cursor.awaits_epoch() {
-        return cursor
-            .begin_epoch(LEDGER, &ledger[cursor.epoch().map_or(0, |epoch| epoch as usize + 1)].epoch);
+        return cursor.begin_epoch(
+            LEDGER,
+            &ledger[cursor.epoch().map_or(0, |epoch| epoch as usize + 1)].epoch,
+            ledger.len() as u32 - 1,
+        );
     }
     let open = Vec::from_iter(cursor.places().filter(|place| !place.is_ended));
     let (place, epoch) = (*open[which % open.len()], &ledger[open[0].epoch as usize]);
@@ -185,6 +188,7 @@ proptest! {
                 prop_assert!(cursor.clone().apply(&batch).is_err(), "a repeated batch is refused");
             }
             prop_assert!(cursor.complete_until() >= before.complete_until());
+            prop_assert_eq!(cursor.issued_in(), Some(ledger.len() as u32 - 1));
             for payment in batch.into_payments() {
                 prop_assert!(wanted.contains(&&payment) && read.insert(payment.id));
                 prop_assert!(!before.has_passed(&payment) && cursor.has_passed(&payment));

@@ -44,6 +44,15 @@ struct Member {
     cursor: FeedCursor,
 }
 
+impl Member {
+    /// The epoch of the cluster on whose word it has got so far, unless it has got nowhere. A cursor that a rewind or an export
+    /// has left is only a time, which came from the database's epoch.
+    fn issued_in(&self) -> Option<u32> {
+        let is_blank = self.cursor.epoch().is_none() && self.cursor.since() == 0;
+        self.cursor.issued_in().max(Some(self.epoch)).filter(|_| !is_blank)
+    }
+}
+
 /// Some payments, all of one epoch, and the cursor after them.
 type Step = (Vec<Accepted>, FeedCursor);
 
@@ -220,7 +229,12 @@ fn starting_cursor(members: &[Member]) -> Option<FeedCursor> {
     let since = members.iter().map(|it| complete_time(&it.cursor)).min()?;
     let cursors = || members.iter().map(|it| &it.cursor);
     let stored = cursors().chain(&earliest_of(cursors())).find(suits).cloned();
-    Some(stored.unwrap_or_else(|| FeedCursor::new(members[0].cursor.range(), since)))
+    let start = stored.unwrap_or_else(|| FeedCursor::new(members[0].cursor.range(), since));
+    // The feed judges only this cursor, so it answers for the oldest word that any member relies on.
+    Some(match members.iter().filter_map(Member::issued_in).min() {
+        Some(epoch) => start.as_issued_in(epoch),
+        None => start,
+    })
 }
 
 /// A cursor with the earliest of their places in each shard.
@@ -355,6 +369,7 @@ mod tests {
                 .apply(&FeedBatch::Epoch {
                     ledger: LedgerId([1; 16]),
                     places: shards.iter().map(place).collect(),
+                    issued_in: None,
                 })
                 .unwrap();
             cursor
@@ -363,6 +378,19 @@ mod tests {
             [cursor(&[(0, 9, 1), (10, 19, 5), (20, u32::MAX, 5)]), cursor(&[(0, 9, 2), (10, u32::MAX, 4)])];
         let start = starting_cursor(&stored.map(|cursor| Member { number: 0, epoch: 0, cursor }));
         assert_eq!(start, Some(cursor(&[(0, 9, 1), (10, u32::MAX, 4)])));
+    }
+
+    #[test]
+    fn a_session_answers_for_the_oldest_epoch_that_a_database_relies_on() {
+        let (blank, time) = (FeedCursor::default(), FeedCursor::new(IdRange::ALL, 7));
+        let issued_in = |cursors: &[FeedCursor]| {
+            let members = cursors.iter().cloned().map(|cursor| Member { number: 0, epoch: 1, cursor });
+            starting_cursor(&Vec::from_iter(members)).unwrap().issued_in()
+        };
+        let later = time.clone().as_issued_in(2);
+        assert_eq!(issued_in(&[blank.clone(), blank.clone()]), None);
+        assert_eq!(issued_in(&[blank.clone(), later.clone()]), Some(2));
+        assert_eq!(issued_in(&[later, blank, time]), Some(1));
     }
 
     #[tokio::test(flavor = "multi_thread")]

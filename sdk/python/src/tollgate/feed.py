@@ -176,6 +176,8 @@ class FeedReader:
             del self._places[batch.before.range.first]
         elif batch.after:
             self._start.ledger = batch.ledger
+            if batch.HasField("issued_in"):
+                self._start.issued_in = batch.issued_in
             self._places.clear()
         for place in batch.after:
             # A copy, or the cursor would keep the whole batch in memory.

@@ -9,7 +9,6 @@ use tollgate_archive::{Archive, Epoch};
 use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedRequest};
 use tollgate_topology::ClientId;
 
-use super::kept::check_kept;
 use super::pace::READS_AT_ONCE;
 use super::shared::Feed;
 use super::stream::{ServedFeedCall, StreamReader};
@@ -46,6 +45,7 @@ async fn serve(
     if cursor.ledger().is_some_and(|ledger| ledger != feed.ledger) {
         return Err(FeedError::Invalid("the cursor is another ledger's".into()));
     }
+    check_issuing_cluster(feed, &cursor).await?;
     loop {
         let next_epoch = next_epoch(feed, &cursor)?;
         let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
@@ -59,7 +59,9 @@ async fn serve(
             may_skip_archived: request.may_skip_archived,
             reads: Semaphore::new(READS_AT_ONCE),
         };
-        check_kept(&call, &cursor).await?;
+        if let Some(cut) = cut {
+            cursor.places().try_for_each(|place| place.check_kept(cut))?;
+        }
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();
@@ -72,7 +74,7 @@ async fn serve(
             }
         }
         let batch = match next_epoch {
-            Some(epoch) if cursor.awaits_epoch() => cursor.begin_epoch(feed.ledger, epoch),
+            Some(epoch) if cursor.awaits_epoch() => cursor.begin_epoch(feed.ledger, epoch, feed.epoch),
             Some(_) => return Ok(()),
             None => {
                 return Err(FeedError::Unavailable(
@@ -85,14 +87,30 @@ async fn serve(
     }
 }
 
+/// A cluster that was started from a backup may have given lost payments from below its cut, or watermarks above payments that
+/// are kept. So once a restore has ended it, nothing that it issued is believed.
+async fn check_issuing_cluster(feed: &Feed, cursor: &FeedCursor) -> Result<(), FeedError> {
+    let Some(epoch) = cursor.issued_in().filter(|epoch| *epoch != feed.epoch) else { return Ok(()) };
+    if epoch > feed.epoch {
+        // Perhaps this node has outlived its cluster, and another endpoint will do.
+        return Err(FeedError::Unavailable(format!(
+            "this node is in epoch {}, before the cursor's",
+            feed.epoch
+        )));
+    }
+    match feed.archiver.archive.stores.went_back(epoch).await {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(FeedError::RolledBack(format!(
+            "epoch {epoch} was started from a backup, so go on as if it was cut at timestamp 0"
+        ))),
+        Err(error) => Err(FeedError::Unavailable(error.to_string())),
+    }
+}
+
 /// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.
 fn next_epoch<'a>(feed: &'a Feed, cursor: &FeedCursor) -> Result<Option<&'a Epoch>, FeedError> {
     match cursor.epoch() {
         Some(epoch) if epoch == feed.epoch => Ok(None),
-        // Perhaps this node has outlived its cluster, and another endpoint will do.
-        Some(epoch) if epoch > feed.epoch => {
-            Err(FeedError::Unavailable(format!("this node is in epoch {}, before the cursor's", feed.epoch)))
-        }
         None if feed.only_epoch.is_some() => Ok(feed.only_epoch.as_ref()),
         epoch => {
             let follows =

@@ -5,7 +5,6 @@
 //! and is then served from the archive.
 
 mod call;
-mod kept;
 mod pace;
 mod sessions;
 mod shared;

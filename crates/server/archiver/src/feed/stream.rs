@@ -54,7 +54,7 @@ pub(super) struct ServedFeedCall<'a> {
 
 impl<'a> ServedFeedCall<'a> {
     /// The cut, if only the archive's watermarks show where a stream reaches it, as in an epoch that 1.0.0 ended.
-    pub fn cut_without_ends(&self) -> Option<&'a EpochCut> {
+    fn cut_without_ends(&self) -> Option<&'a EpochCut> {
         let opening = self.next_epoch?.opening.as_ref();
         self.cut.filter(|_| opening.is_none_or(|it| it.old_ends.is_empty()))
     }

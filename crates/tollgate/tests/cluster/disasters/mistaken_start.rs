@@ -3,11 +3,13 @@
 use tollgate_admin::AlarmKind;
 use tollgate_archive::{Archive, ArchiveLimits, Record, names};
 use tollgate_client::PaymentState;
-use tollgate_client::feed::{FeedCursor, FeedError};
+use tollgate_client::feed::{FeedCursor, FeedError, FeedPlace, IdRange};
+use tollgate_index_rig::Disk;
 use tollgate_payment::Input;
 
 use super::*;
 use crate::feed::{assert_exactly, read_to_now};
+use crate::index::{balance, index_on};
 use crate::old_disks::ALL;
 
 /// Returns the cluster, which runs on its newest disks again, with an archived coin and one that only those disks have.
@@ -121,11 +123,11 @@ async fn the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after
     assert_sent_to_the_start(&new, live.cursor()).await;
 }
 
-/// The backup's watermarks put the cut after all that the reader has. In the second round it has a payment of its own in the
-/// place of the lost one.
+/// The backup's watermarks put the cut after all that the reader has. In later rounds it has a payment of its own in the
+/// place of the lost one, and in the last the reader goes on to the next, so that its place is one that the archive has too.
 #[tokio::test]
 async fn a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_is_later() {
-    for own_payments in 0..2 {
+    for own_payments in 0..3 {
         let mut old = TestCluster::start_as(spec(1)).await;
         let (shards, stores) = (old.shards().await, old.local.archive_dirs());
         let mut kept = vec![old.coin_on(&shards[0], &old.alice).await.coin.payment];
@@ -142,14 +144,25 @@ async fn a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_
         old.put_back_old_marks();
         old.swap_disks(&[0], &ALL);
         old.local.wait_until_ready().await.unwrap();
+        // The backup's time must catch up, or the reader would notice that its payments are older than the lost one.
+        read_to_now(&mut old.reader(FeedCursor::default())).await.unwrap();
         for _ in 0..own_payments {
             kept.push(old.coin_on(&shards[0], &old.alice).await.coin.payment);
         }
         wait_until_archived(&stores).await;
+        let mut misled = misled.cursor().clone();
+        if own_payments == 2 {
+            old.wait_until_archived().await;
+            let mut reader = old.reader(misled);
+            while reader.next().await.unwrap().is_empty() {}
+            misled = reader.cursor().clone();
+        }
         old.local.kill_all();
         stores.iter().for_each(|store| std::fs::write(store.join(names::went_back(0)), "").unwrap());
         let new = going_back::restore(&mut old).await;
-        assert_sent_to_the_start(&new, misled.cursor()).await;
+        assert_sent_to_the_start(&new, &misled).await;
+        let its_time = FeedCursor::new(IdRange::ALL, misled.complete_until()).as_issued_in(0);
+        assert_sent_to_the_start(&new, &its_time).await;
 
         // A reader that began after the restore can go on from wherever it has come to.
         let (mut cursor, mut read) = (FeedCursor::default(), Vec::new());
@@ -158,10 +171,59 @@ async fn a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_
             while *reader.cursor() == cursor {
                 read.extend(reader.next().await.unwrap().iter().map(|it| (it.id, it.timestamp)));
             }
-            cursor = reader.cursor().clone();
+            cursor = FeedCursor::from_bytes(&reader.cursor().to_bytes()).unwrap();
         }
         assert_exactly(&read, kept);
     }
+}
+
+/// A rewind or an export leaves an index a time, and no place.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_has_only_a_time_from_a_cluster_that_went_back_reads_everything_again() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let disk = Disk::empty(false).await.unwrap();
+    let (stores, alice, databases) = (old.local.archive_dirs(), old.alice.public(), [disk.location()]);
+    old.coins(1).await;
+    wait_until_archived(&stores).await;
+    old.back_up().await;
+    let (index, mut reader) = (index_on(&old, 0, &databases, &[]), old.reader(FeedCursor::default()));
+    read_to_now(&mut reader).await.unwrap();
+    assert_eq!(balance(&index, alice).await, 10);
+    old.swap_streams_with_files();
+    old.coins(1).await;
+    let read = read_to_now(&mut reader).await.unwrap();
+    assert_eq!(balance(&index, alice).await, 20);
+    drop(index);
+    old.local.cut_power();
+    old.swap_streams_with_files();
+    let time = FeedCursor::new(IdRange::ALL, read.iter().map(|(_, timestamp)| *timestamp).max().unwrap());
+    disk.run(&format!("UPDATE readers SET place = x'{}'", hex::encode(time.to_bytes()))).unwrap();
+
+    old.put_back_old_marks();
+    old.swap_disks(&[0], &ALL);
+    old.local.wait_until_ready().await.unwrap();
+    wait_until_archived(&stores).await;
+    old.local.kill_all();
+    stores.iter().for_each(|store| std::fs::write(store.join(names::went_back(0)), "").unwrap());
+    let new = going_back::restore(&mut old).await;
+    assert_eq!(balance(&index_on(&new, 0, &databases, &[]), alice).await, 10);
+}
+
+/// A reader that was on its way to the present has no watermark, so the cut does not refuse it.
+#[tokio::test]
+async fn a_reader_whose_only_shard_came_from_a_lost_split_goes_on_in_the_next_epoch() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let shard = old.shards().await.remove(0);
+    let range = IdRange { first: 1, ..shard.range };
+    let mut reader = old.reader(FeedCursor::at_present(range, 1));
+    while reader.cursor().epoch().is_none() {
+        reader.next().await.unwrap();
+    }
+    let cursor = reader.cursor().part(reader.cursor().places().map(|&place| FeedPlace { range, ..place }));
+    wait_until_archived(&old.local.archive_dirs()).await;
+    let new = going_back::restore(&mut old).await;
+    let coin = new.coin_on(&shard, &new.alice).await;
+    assert_exactly(&read_to_now(&mut new.reader(cursor)).await.unwrap(), [coin.coin.payment]);
 }
 
 async fn assert_sent_to_the_start(cluster: &TestCluster, cursor: &FeedCursor) {

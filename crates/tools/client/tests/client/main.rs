@@ -125,7 +125,7 @@ impl StubLedger {
             };
             let place =
                 cursor.places().next().map_or(origin, |&ended| FeedPlace { epoch, is_ended: false, ..ended });
-            return Ok(FeedBatch::Epoch { ledger: ledger().id, places: vec![place] });
+            return Ok(FeedBatch::Epoch { ledger: ledger().id, places: vec![place], issued_in: None });
         };
         if before.epoch < epoch && before.position > self.cut {
             return Err(FeedError::RolledBack("it was cut".into()));

@@ -148,7 +148,7 @@ impl Following<'_> {
             scout.beginning.is_none()
                 && present.complete_until() > 0
                 && (main.complete_until().max(main.since()) < earlier_by(since, LEAST_READ_BACK)
-                    || main.epoch() > present.epoch())
+                    || main.issued_in() > present.issued_in())
         };
         if self.main.as_ref().is_none_or(|main| is_useless(main.read())) {
             self.main = Some(self.copier(FeedCursor::new(IdRange::ALL, since), now.epoch)?);

@@ -29,18 +29,20 @@ class PrefixRange(_message.Message):
     def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
 
 class FeedCursor(_message.Message):
-    __slots__ = ("ledger", "range", "since", "places", "began")
+    __slots__ = ("ledger", "range", "since", "places", "began", "issued_in")
     LEDGER_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     PLACES_FIELD_NUMBER: _ClassVar[int]
     BEGAN_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_IN_FIELD_NUMBER: _ClassVar[int]
     ledger: bytes
     range: PrefixRange
     since: int
     places: _containers.RepeatedCompositeFieldContainer[FeedPlace]
     began: int
-    def __init__(self, ledger: _Optional[bytes] = ..., range: _Optional[_Union[PrefixRange, _Mapping]] = ..., since: _Optional[int] = ..., places: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ..., began: _Optional[int] = ...) -> None: ...
+    issued_in: int
+    def __init__(self, ledger: _Optional[bytes] = ..., range: _Optional[_Union[PrefixRange, _Mapping]] = ..., since: _Optional[int] = ..., places: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ..., began: _Optional[int] = ..., issued_in: _Optional[int] = ...) -> None: ...
 
 class FeedPlace(_message.Message):
     __slots__ = ("epoch", "range", "position", "serial", "watermark", "is_ended")
@@ -59,16 +61,18 @@ class FeedPlace(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., range: _Optional[_Union[PrefixRange, _Mapping]] = ..., position: _Optional[int] = ..., serial: _Optional[int] = ..., watermark: _Optional[int] = ..., is_ended: _Optional[bool] = ...) -> None: ...
 
 class FeedBatch(_message.Message):
-    __slots__ = ("before", "payments", "after", "ledger")
+    __slots__ = ("before", "payments", "after", "ledger", "issued_in")
     BEFORE_FIELD_NUMBER: _ClassVar[int]
     PAYMENTS_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LEDGER_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_IN_FIELD_NUMBER: _ClassVar[int]
     before: FeedPlace
     payments: _containers.RepeatedCompositeFieldContainer[FeedPayment]
     after: _containers.RepeatedCompositeFieldContainer[FeedPlace]
     ledger: bytes
-    def __init__(self, before: _Optional[_Union[FeedPlace, _Mapping]] = ..., payments: _Optional[_Iterable[_Union[FeedPayment, _Mapping]]] = ..., after: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ..., ledger: _Optional[bytes] = ...) -> None: ...
+    issued_in: int
+    def __init__(self, before: _Optional[_Union[FeedPlace, _Mapping]] = ..., payments: _Optional[_Iterable[_Union[FeedPayment, _Mapping]]] = ..., after: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ..., ledger: _Optional[bytes] = ..., issued_in: _Optional[int] = ...) -> None: ...
 
 class FeedPayment(_message.Message):
     __slots__ = ("id", "serial", "timestamp", "signed")

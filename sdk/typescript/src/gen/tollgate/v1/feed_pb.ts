@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/feed.proto.
  */
 export const file_tollgate_v1_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChZ0b2xsZ2F0ZS92MS9mZWVkLnByb3RvEgt0b2xsZ2F0ZS52MSKmAQoLRmVlZFJlcXVlc3QSJwoGY3Vyc29yGAEgASgLMhcudG9sbGdhdGUudjEuRmVlZEN1cnNvchIOCgZvd25lcnMYAiADKAwSLQoLb3duZXJfcmFuZ2UYAyABKAsyGC50b2xsZ2F0ZS52MS5QcmVmaXhSYW5nZRIUCgx0b2tlbl9vd25lcnMYBCABKAgSGQoRbWF5X3NraXBfYXJjaGl2ZWQYBSABKAgiKgoLUHJlZml4UmFuZ2USDQoFZmlyc3QYASABKAcSDAoEbGFzdBgCIAEoByKLAQoKRmVlZEN1cnNvchIOCgZsZWRnZXIYASABKAwSJwoFcmFuZ2UYAiABKAsyGC50b2xsZ2F0ZS52MS5QcmVmaXhSYW5nZRINCgVzaW5jZRgDIAEoBBImCgZwbGFjZXMYBCADKAsyFi50b2xsZ2F0ZS52MS5GZWVkUGxhY2USDQoFYmVnYW4YBSABKAQiigEKCUZlZWRQbGFjZRINCgVlcG9jaBgBIAEoDRInCgVyYW5nZRgCIAEoCzIYLnRvbGxnYXRlLnYxLlByZWZpeFJhbmdlEhAKCHBvc2l0aW9uGAMgASgEEg4KBnNlcmlhbBgEIAEoBBIRCgl3YXRlcm1hcmsYBSABKAQSEAoIaXNfZW5kZWQYBiABKAgilgEKCUZlZWRCYXRjaBImCgZiZWZvcmUYASABKAsyFi50b2xsZ2F0ZS52MS5GZWVkUGxhY2USKgoIcGF5bWVudHMYAiADKAsyGC50b2xsZ2F0ZS52MS5GZWVkUGF5bWVudBIlCgVhZnRlchgDIAMoCzIWLnRvbGxnYXRlLnYxLkZlZWRQbGFjZRIOCgZsZWRnZXIYBCABKAwiTAoLRmVlZFBheW1lbnQSCgoCaWQYASABKAwSDgoGc2VyaWFsGAIgASgEEhEKCXRpbWVzdGFtcBgDIAEoBhIOCgZzaWduZWQYBCABKAwyQgoERmVlZBI6CgRSZWFkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5GZWVkQmF0Y2gwAUJACgt0b2xsZ2F0ZS52MUIJRmVlZFByb3RvUAFaJHRvbGxnYXRlLmV4YW1wbGUvdG9sbGdhdGUvdG9sbGdhdGV2MWIGcHJvdG8z");
+  fileDesc("ChZ0b2xsZ2F0ZS92MS9mZWVkLnByb3RvEgt0b2xsZ2F0ZS52MSKmAQoLRmVlZFJlcXVlc3QSJwoGY3Vyc29yGAEgASgLMhcudG9sbGdhdGUudjEuRmVlZEN1cnNvchIOCgZvd25lcnMYAiADKAwSLQoLb3duZXJfcmFuZ2UYAyABKAsyGC50b2xsZ2F0ZS52MS5QcmVmaXhSYW5nZRIUCgx0b2tlbl9vd25lcnMYBCABKAgSGQoRbWF5X3NraXBfYXJjaGl2ZWQYBSABKAgiKgoLUHJlZml4UmFuZ2USDQoFZmlyc3QYASABKAcSDAoEbGFzdBgCIAEoByKxAQoKRmVlZEN1cnNvchIOCgZsZWRnZXIYASABKAwSJwoFcmFuZ2UYAiABKAsyGC50b2xsZ2F0ZS52MS5QcmVmaXhSYW5nZRINCgVzaW5jZRgDIAEoBBImCgZwbGFjZXMYBCADKAsyFi50b2xsZ2F0ZS52MS5GZWVkUGxhY2USDQoFYmVnYW4YBSABKAQSFgoJaXNzdWVkX2luGAYgASgNSACIAQFCDAoKX2lzc3VlZF9pbiKKAQoJRmVlZFBsYWNlEg0KBWVwb2NoGAEgASgNEicKBXJhbmdlGAIgASgLMhgudG9sbGdhdGUudjEuUHJlZml4UmFuZ2USEAoIcG9zaXRpb24YAyABKAQSDgoGc2VyaWFsGAQgASgEEhEKCXdhdGVybWFyaxgFIAEoBBIQCghpc19lbmRlZBgGIAEoCCK8AQoJRmVlZEJhdGNoEiYKBmJlZm9yZRgBIAEoCzIWLnRvbGxnYXRlLnYxLkZlZWRQbGFjZRIqCghwYXltZW50cxgCIAMoCzIYLnRvbGxnYXRlLnYxLkZlZWRQYXltZW50EiUKBWFmdGVyGAMgAygLMhYudG9sbGdhdGUudjEuRmVlZFBsYWNlEg4KBmxlZGdlchgEIAEoDBIWCglpc3N1ZWRfaW4YBSABKA1IAIgBAUIMCgpfaXNzdWVkX2luIkwKC0ZlZWRQYXltZW50EgoKAmlkGAEgASgMEg4KBnNlcmlhbBgCIAEoBBIRCgl0aW1lc3RhbXAYAyABKAYSDgoGc2lnbmVkGAQgASgMMkIKBEZlZWQSOgoEUmVhZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuRmVlZEJhdGNoMAFCQAoLdG9sbGdhdGUudjFCCUZlZWRQcm90b1ABWiR0b2xsZ2F0ZS5leGFtcGxlL3RvbGxnYXRlL3RvbGxnYXRldjFiBnByb3RvMw");
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -127,6 +127,14 @@ export type FeedCursor = Message<"tollgate.v1.FeedCursor"> & {
    * @generated from field: uint64 began = 5;
    */
   began: bigint;
+
+  /**
+   * The epoch of the cluster that issued the cursor. If it is absent, that is the places' epoch. A cursor without places
+   * may name the epoch whose cluster gave its `since`.
+   *
+   * @generated from field: optional uint32 issued_in = 6;
+   */
+  issuedIn?: number;
 };
 
 /**
@@ -223,6 +231,13 @@ export type FeedBatch = Message<"tollgate.v1.FeedBatch"> & {
    * @generated from field: bytes ledger = 4;
    */
   ledger: Uint8Array;
+
+  /**
+   * Set when an epoch begins that is earlier than the cluster's own. Keep it in the cursor too.
+   *
+   * @generated from field: optional uint32 issued_in = 5;
+   */
+  issuedIn?: number;
 };
 
 /**
