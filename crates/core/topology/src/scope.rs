@@ -34,6 +34,18 @@ pub enum Scope {
     View,
 }
 
+/// A node divides its feed equally among these groups of tokens, so that no crowd of readers can hold back the follower or the
+/// index. A token's credential decides its group, so only an admin can put a reader into one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FeedShare {
+    Follower,
+    Index,
+    /// Other tokens without a rate limit, such as an admin's.
+    Unlimited,
+    #[default]
+    Ordinary,
+}
+
 /// A set of scopes that is cheap to copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Scopes(u32);

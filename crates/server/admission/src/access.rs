@@ -8,7 +8,7 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied};
 pub use tollgate_directory::client_of;
 use tollgate_directory::{Credential, View};
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, FeedShare};
 
 use crate::rate_limit::RateLimit;
 
@@ -58,7 +58,7 @@ fn unix_s() -> u64 {
 pub struct Keyring {
     /// That of the view from which they came.
     version: Option<u64>,
-    clients: HashSet<ClientId>,
+    clients: HashMap<ClientId, FeedShare>,
     by_token: HashMap<[u8; 32], Credential>,
     rate_limits: HashMap<ClientId, RateLimit>,
     /// Used only to say "revoked" instead of "unknown". It is lost at a restart.
@@ -76,7 +76,7 @@ impl Keyring {
         self.version = Some(*version);
         let credentials =
             Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&client_id(it))));
-        self.clients = credentials.iter().copied().map(client_id).collect();
+        self.clients = credentials.iter().map(|it| (client_id(it), feed_share(it))).collect();
         self.by_token = credentials.iter().map(|it| (it.token_sha256, Credential::clone(it))).collect();
         // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
         let mut buckets = std::mem::take(&mut self.rate_limits);
@@ -97,7 +97,7 @@ impl Keyring {
             return;
         }
         self.by_token.retain(|hash, _| !self.banned.contains(&client_of(hash)));
-        self.clients = self.by_token.values().map(client_id).collect();
+        self.clients.retain(|client, _| !self.banned.contains(client));
     }
 
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
@@ -126,7 +126,11 @@ impl Keyring {
     }
 
     pub fn knows(&self, client: ClientId) -> bool {
-        self.clients.contains(&client)
+        self.clients.contains_key(&client)
+    }
+
+    pub fn feed_share(&self, client: ClientId) -> FeedShare {
+        self.clients.get(&client).copied().unwrap_or_default()
     }
 
     pub fn rate_limit(&self, client: ClientId) -> Option<&RateLimit> {
@@ -136,6 +140,17 @@ impl Keyring {
 
 fn client_id(credential: &Credential) -> ClientId {
     client_of(&credential.token_sha256)
+}
+
+/// The names are those that the manual gives. A token for some owners can serve neither a follower nor an index.
+fn feed_share(Credential { name, owners, rate_limit, .. }: &Credential) -> FeedShare {
+    let is_named = |word| owners.is_empty() && name.starts_with(word);
+    match rate_limit {
+        _ if is_named("follower") => FeedShare::Follower,
+        _ if is_named("index") => FeedShare::Index,
+        None => FeedShare::Unlimited,
+        Some(_) => FeedShare::Ordinary,
+    }
 }
 
 /// Checks that the name of a node or a credential is safe to use in paths, URLs and certificates.

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_feed::FeedRequest;
 use tollgate_proto::v1::{self, feed_server::Feed};
-use tollgate_topology::{ClientId, Scope};
+use tollgate_topology::{ClientId, FeedShare, Scope};
 use tonic::{Request, Response, Status};
 
 use crate::{Limits, Service, auth::bearer_token, grpc::meter, quota::Quota};
@@ -20,7 +20,7 @@ const BYTES_PER_PLACE: usize = 2 << 10;
 
 pub(crate) struct FeedService {
     service: Arc<dyn Service>,
-    calls: Quota<()>,
+    calls: Quota<FeedShare>,
     calls_of_client: Quota<ClientId>,
     stopping: CancellationToken,
 }
@@ -48,7 +48,10 @@ impl Feed for FeedService {
             request.owners.keys.clone_from(&visible);
         }
         request.owners.check_within(&visible)?;
-        let shares = self.calls.take((), 1).zip(self.calls_of_client.take(caller.client, 1));
+        let shares = self
+            .calls
+            .take(self.service.feed_share(caller.client), 1)
+            .zip(self.calls_of_client.take(caller.client, 1));
         let shares =
             shares.ok_or_else(|| Status::resource_exhausted("this node has too many readers of the feed"))?;
 

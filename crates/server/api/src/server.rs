@@ -60,7 +60,7 @@ pub struct Limits {
     /// responses have been sent.
     pub requests_per_client: usize,
     pub streams_per_client: usize,
-    /// Calls that read the feed. Each may hold a few megabytes.
+    /// Calls that read the feed, in each of its shares. Each may hold a few megabytes.
     pub feeds: usize,
     pub feeds_per_client: usize,
     /// A stream is not read while this many of its requests are unanswered.

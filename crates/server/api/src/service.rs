@@ -20,7 +20,7 @@ use tollgate_payment::{
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::{Cover, Reservation, Watermark};
-use tollgate_topology::{ClientId, Scopes};
+use tollgate_topology::{ClientId, FeedShare, Scopes};
 
 use crate::{Caller, Denied};
 
@@ -94,6 +94,10 @@ pub trait Service: Send + Sync + 'static {
     /// If the token is valid after this call, it neither expires for so long, nor is a revocation of it acknowledged.
     fn grant_holds_for(&self, _token_sha256: Option<[u8; 32]>) -> Duration {
         Duration::ZERO
+    }
+
+    fn feed_share(&self, _client: ClientId) -> FeedShare {
+        FeedShare::Ordinary
     }
 
     /// The batches that follow the request's cursor. They must be made no faster than they are taken.

@@ -138,10 +138,14 @@ impl<'a> Parts<'a> {
             },
             storage.clone(),
         ));
-        let feed = Arc::new(Feed::new(archiver.clone(), &genesis, config.feed_rate.as_u64()));
 
         let access =
             Arc::new(Access::new(Confirmation::new(id, config.secure, view.subscribe()), lanes.clone()));
+        let share_of = {
+            let access = access.clone();
+            Box::new(move |client| access.keyring().feed_share(client))
+        };
+        let feed = Arc::new(Feed::new(archiver.clone(), &genesis, config.feed_rate.as_u64(), share_of));
         let peer_views = Arc::new(PeerViews {
             id,
             ledger: genesis.cluster_id(),

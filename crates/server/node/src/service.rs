@@ -19,7 +19,7 @@ use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_mesh::Grid;
 use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
-use tollgate_topology::{ClientId, NodeId, Scope, Scopes};
+use tollgate_topology::{ClientId, FeedShare, NodeId, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
@@ -222,6 +222,10 @@ impl Service for PublicService {
 
     fn grant_holds_for(&self, token_sha256: Option<[u8; 32]>) -> Duration {
         self.access.vouches_for(token_sha256)
+    }
+
+    fn feed_share(&self, client: ClientId) -> FeedShare {
+        self.access.keyring().feed_share(client)
     }
 
     fn feed(

@@ -1,10 +1,10 @@
-//! Holds all readers of the feed together to the node's rate, in equal shares, so that one which catches up leaves the
-//! processors to payments and to other readers.
+//! Holds all readers of the feed together to the node's rate, so that one which catches up leaves the processors to
+//! payments and to other readers. Each [`FeedShare`] gets an equal part, which its clients divide equally.
 //!
 //! A read is paid for before it begins, as if it were a full one, and the difference is settled when it ends. So a call
 //! that is dropped has paid for the reads that it began, and owes nothing for those that were still waiting.
 //!
-//! Within a client's share, a stream that is behind leaves room for those that are at the present.
+//! Within a client's part, a stream that is behind leaves room for those that are at the present.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tollgate_flow::SharedRate;
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, FeedShare};
 
 use crate::party_queues::PartyQueues;
 
@@ -28,9 +28,12 @@ const DEBT_WHILE_BEHIND_BYTES: u64 = ALLOWED_DEBT_BYTES * 3 / 4;
 const EMPTY_READ_BYTES: u64 = 1 << 10;
 const SEARCH_BYTES: u64 = 32 << 10;
 
+pub type ShareOf = Box<dyn Fn(ClientId) -> FeedShare + Send + Sync>;
+
 pub(super) struct ReadPace {
+    share_of: ShareOf,
     began: Instant,
-    rate: Mutex<SharedRate<ClientId>>,
+    rate: Mutex<SharedRate<FeedShare, ClientId>>,
     queues: PartyQueues<ClientId>,
     queues_behind: PartyQueues<ClientId>,
     refunded: Notify,
@@ -47,14 +50,15 @@ pub(super) enum RecordSource {
 
 pub(super) struct PacedRead<'a> {
     pace: &'a ReadPace,
-    client: ClientId,
+    party: (FeedShare, ClientId),
     bytes: u64,
 }
 
 impl ReadPace {
-    pub fn new(bytes_per_s: u64) -> Self {
+    pub fn new(bytes_per_s: u64, share_of: ShareOf) -> Self {
         let rate = Mutex::new(SharedRate::new(bytes_per_s));
         Self {
+            share_of,
             began: Instant::now(),
             rate,
             queues: PartyQueues::new(),
@@ -71,9 +75,9 @@ impl ReadPace {
 
     /// A stream that is behind does this before it begins a read. Other reads cannot prolong the wait, so it never starves.
     pub async fn give_way(&self, client: ClientId) {
-        let queue = self.queues_behind.of(client);
+        let (queue, party) = (self.queues_behind.of(client), ((self.share_of)(client), client));
         let _first = queue.lock().await;
-        let delay = || self.rate.lock().delay(self.began.elapsed(), &client, DEBT_WHILE_BEHIND_BYTES);
+        let delay = || self.rate.lock().delay(self.began.elapsed(), &party, DEBT_WHILE_BEHIND_BYTES);
         let refunds = async {
             while let (refunded, false) = (self.refunded.notified(), delay().is_zero()) {
                 refunded.await;
@@ -84,16 +88,16 @@ impl ReadPace {
 
     /// Waits until the client may read.
     pub async fn begin(&self, client: ClientId) -> PacedRead<'_> {
-        let queue = self.queues.of(client);
+        let (queue, party) = (self.queues.of(client), ((self.share_of)(client), client));
         let _first = queue.lock().await;
         loop {
             let (refunded, now) = (self.refunded.notified(), self.began.elapsed());
             let delay = {
                 let mut rate = self.rate.lock();
-                let delay = rate.delay(now, &client, ALLOWED_DEBT_BYTES);
+                let delay = rate.delay(now, &party, ALLOWED_DEBT_BYTES);
                 if delay.is_zero() {
-                    rate.charge(now, client, READ_BYTES as i64);
-                    return PacedRead { pace: self, client, bytes: EMPTY_READ_BYTES };
+                    rate.charge(now, party, READ_BYTES as i64);
+                    return PacedRead { pace: self, party, bytes: EMPTY_READ_BYTES };
                 }
                 delay
             };
@@ -113,8 +117,8 @@ impl PacedRead<'_> {
     }
 
     pub fn finish(self) {
-        let Self { pace, client, bytes } = self;
-        pace.rate.lock().charge(pace.began.elapsed(), client, bytes as i64 - READ_BYTES as i64);
+        let Self { pace, party, bytes } = self;
+        pace.rate.lock().charge(pace.began.elapsed(), party, bytes as i64 - READ_BYTES as i64);
         if bytes < READ_BYTES {
             pace.refunded.notify_waiters();
         }
@@ -133,7 +137,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_stream_at_the_present_does_not_wait_for_those_that_are_behind_and_they_get_the_rest() {
         let (rate, seconds, client) = (READ_BYTES / 2, 100, ClientId(1));
-        let pace = ReadPace::new(rate);
+        let pace = ReadPace::new(rate, Box::new(|_| FeedShare::Ordinary));
         let catch_up = async |_| {
             loop {
                 pace.give_way(client).await;

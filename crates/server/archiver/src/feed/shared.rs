@@ -7,7 +7,10 @@ use tollgate_archive::Epoch;
 use tollgate_directory::Genesis;
 use tollgate_payment::LedgerId;
 
-use super::{pace::ReadPace, sessions::PeerSessions};
+use super::{
+    pace::{ReadPace, ShareOf},
+    sessions::PeerSessions,
+};
 use crate::archiver::Archiver;
 
 pub struct Feed {
@@ -22,10 +25,10 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(archiver: Arc<Archiver>, genesis: &Genesis, bytes_per_s: u64) -> Self {
+    pub fn new(archiver: Arc<Archiver>, genesis: &Genesis, bytes_per_s: u64, share_of: ShareOf) -> Self {
         let (ledger, epoch) = (genesis.ledger.id, genesis.epoch);
         let only_epoch = (epoch == 0).then(|| Epoch::first(genesis.shards.iter().map(|it| it.range)));
-        let (pace, sessions) = (ReadPace::new(bytes_per_s), PeerSessions::default());
+        let (pace, sessions) = (ReadPace::new(bytes_per_s, share_of), PeerSessions::default());
         Self { archiver, ledger, epoch, only_epoch, started: Instant::now(), pace, sessions }
     }
 

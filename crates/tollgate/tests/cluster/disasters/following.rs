@@ -2,17 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::process::Child;
+use tokio::task::JoinSet;
 use tollgate_archive::Tails;
 use tollgate_client::PaymentState;
-use tollgate_client::feed::FeedCursor;
-use tollgate_payment::Input;
+use tollgate_client::feed::{FeedCursor, FeedReader};
+use tollgate_index_rig::number;
+use tollgate_payment::{Draft, Input, MAX_OUTPUTS};
 
 use super::disks::{states, unarchived};
 use super::*;
 use crate::feed::clock_an_hour_ahead;
+use crate::index::{index_on, sqlite};
+use crate::support::{new_key, to};
 
 fn follow_command(cluster: &TestCluster) -> tokio::process::Command {
     let folder = cluster.local.dir();
@@ -248,4 +254,61 @@ async fn a_follower_leaves_no_payment_in_the_mount_point_of_its_unmounted_direct
     wait_until_logged(&cluster, "no longer mounted").await;
     swap();
     wait_until_stored(&cluster, 0, &coins).await;
+}
+
+/// Each token has a burst of 8 MiB. At an equal part of the rate, the rest of this ledger would take minutes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_that_reads_the_whole_ledger_holds_back_neither_the_follower_nor_the_index() {
+    const MINTS: usize = 150;
+    let settings = vec![("feed_rate".into(), "2MiB".into())];
+    let cluster = TestCluster::start_as(Spec { secure: true, settings, ..spec(1) }).await;
+    let issue = |words: &str| {
+        let issued = cluster.local.command().args(["credential", "issue"]).args(words.split(' ')).output();
+        String::from_utf8(issued.unwrap().stdout).unwrap().trim().to_owned()
+    };
+    let (stranger, mut coins) = (new_key(), Vec::new());
+    for _ in 0..MINTS {
+        let mut outputs = vec![to(&stranger, 1); MAX_OUTPUTS];
+        outputs[0] = to(&cluster.alice, 1);
+        let mint = cluster.sign(&Draft::mint(rand::random(), outputs));
+        cluster.via(0).submit(&mint).await.unwrap();
+        coins.push(mint.payment().spend(0));
+    }
+
+    // Those with a rate limit alone want more calls than a node takes.
+    let (mut crowd, is_refused) = (JoinSet::new(), Arc::new(AtomicBool::new(false)));
+    for number in 0..60 {
+        let (flag, calls) = if number < 35 { ("", 4) } else { (" --no-rate-limit", 1) };
+        let token = issue(&format!("reader-{number} --scope feed{flag}"));
+        for _ in 0..calls {
+            let (endpoint, is_refused) =
+                (cluster.endpoints[0].clone().with_token(&token).unwrap(), is_refused.clone());
+            crowd.spawn(async move {
+                loop {
+                    let new = FeedReader::new([endpoint.clone()], FeedCursor::default(), Default::default());
+                    let (mut reader, mut count) = (new.unwrap(), 0);
+                    while count < MINTS {
+                        count += reader.next().await.unwrap().len();
+                        is_refused.fetch_or(
+                            reader.trouble().is_some_and(|it| it.contains("too many readers")),
+                            Relaxed,
+                        );
+                    }
+                }
+            });
+        }
+    }
+    eventually("the node to be full", async || is_refused.load(Relaxed).then_some(())).await;
+
+    let mut follow = follow_command(&cluster);
+    let _follower = follow.env("TOLLGATE_TOKEN", issue("follower --scope feed")).spawn().unwrap();
+    let token = issue("index --scope pay,feed --no-rate-limit");
+    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &["--token", &token]);
+    let path = "balance?wait_for=now";
+    let has_all = async || {
+        (number(&index.api.get(cluster.alice.public(), path).await.ok()?["balance"]) == MINTS as i128)
+            .then_some(())
+    };
+    tokio::join!(wait_until_stored(&cluster, 0, &coins), eventually("the index", has_all));
+    assert!(crowd.try_join_next().is_none(), "the crowd still reads");
 }
