@@ -36,6 +36,7 @@
 - [What the fixes since 1.0.0 cost the main job](cost-of-the-fixes-after-the-release.md)
 - [What keeping every payment costs](costs.md)
 - [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
+- [A cursor names the epoch that issued it](cursors-name-their-epoch.md)
 - [Damaged logs and torn writes](damaged-logs.md)
 - [Waiting for a claim whose validator is dead](dead-validators.md)
 - [The log and checkpoints on one disk](disk-io.md)
@@ -126,6 +127,7 @@
 - [Scattered expiries](scattered-expiries.md)
 - [A new leader seals from what it read as a candidate](sealing-from-a-reading.md)
 - [Attacking the security fixes](security-review.md)
+- [The follower and the index have shares of the feed](shares-of-the-feed.md)
 - [The simulator](simulator.md)
 - [Witnesses, routing and batches on 63 small machines](sixty-three-machines.md)
 - [A contested coin on a slow log](slow-contests.md)

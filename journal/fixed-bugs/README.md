@@ -177,6 +177,7 @@
 - [Revoking tokens could stop a cluster for good](lease-outlasted-by-its-renewal.md)
 - [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
+- [Three listings were taken to be sorted](listings-have-no-order.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
 - [A dump that was loaded after the index's start revived a removed webhook](loaded-dump-revives-a-webhook.md)
 - [A stranger flooded a node's log](log-flood.md)

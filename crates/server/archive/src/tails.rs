@@ -116,16 +116,12 @@ impl Tails {
         }
     }
 
-    /// Deletes the files that are older than `time`, and were also `written` earlier. It holds one page of names at a time.
+    /// Deletes the files that are older than `time`, and were also `written` earlier. It lists all, and holds one page at a time.
     pub async fn delete_before(&self, time: u64, written: SystemTime) -> Result<()> {
         let folder = self.files();
         let mut pages = self.store.pages(&folder);
         while let Some(mut page) = pages.try_next().await? {
             page.retain(|file| time_of(&file.name).is_some_and(|it| it < time));
-            // Names begin with the time, so a bucket's later pages have only newer files.
-            if page.is_empty() && !self.store.is_directory() {
-                break;
-            }
             let old = page.iter().filter(|file| file.modified < written);
             let names = Vec::from_iter(old.filter_map(|file| Some(file.name.rsplit_once('/')?.1.to_owned())));
             self.store.delete(&folder, &names).await?;

@@ -131,8 +131,7 @@ impl UpgradeFiles {
 
     /// The names of one node's files, and all their marks but the fence.
     async fn true_marks(&self, folder: &str) -> Result<(Vec<String>, Marks)> {
-        let (mut names, mut kept) = (self.store.list_at_once(folder).await?, Marks::new());
-        names.retain(|name| name.split('-').all(|it| u64::from_str_radix(it, 16).is_ok()));
+        let (names, mut kept) = (self.files_of_marks(folder).await?, Marks::new());
         for name in &names {
             let path = format!("{folder}/{name}");
             let bytes = self.store.get(&path).await?.ok_or(Error::Busy)?;
@@ -140,7 +139,15 @@ impl UpgradeFiles {
                 kept.entry(shard).or_default().extend(marks.into_iter().filter(|it| *it != FENCE));
             }
         }
-        Ok((names, kept))
+        // A node writes a new file and then deletes the old, and one listing can miss both.
+        if self.files_of_marks(folder).await? == names { Ok((names, kept)) } else { Err(Error::Busy) }
+    }
+
+    async fn files_of_marks(&self, folder: &str) -> Result<Vec<String>> {
+        let mut names = self.store.list_at_once(folder).await?;
+        names.retain(|name| name.split('-').all(|it| u64::from_str_radix(it, 16).is_ok()));
+        names.sort_unstable();
+        Ok(names)
     }
 
     /// The file belongs to no start of the node, and supersedes no other. Readers cache files by name, so each name is new.

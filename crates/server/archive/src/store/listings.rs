@@ -1,4 +1,6 @@
 //! Listing a store. Callers take a name that is not listed for absent, so a listing is whole, or it fails.
+//!
+//! A store may list in any order. Most buckets happen to sort, so names are shuffled here, and no caller can come to rely on it.
 
 use std::future::ready;
 use std::io;
@@ -7,6 +9,7 @@ use std::time::SystemTime;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ListResult, ObjectMeta, path::Path};
+use rand::seq::SliceRandom;
 
 use crate::{Error, Result, Store, archive::compute, directory};
 
@@ -39,11 +42,8 @@ impl Store {
         self.visit(folder, |name, _| names.push(name)).await.map(|()| names)
     }
 
-    /// The names, without the folder, of the few objects directly in a folder that changes all the time. If one is deleted
-    /// meanwhile, the listing shows it, or else those with higher names that were created before that.
-    ///
-    /// S3 lists in the order of names, and a small directory is read in one call. [`Self::list`] would not do for a
-    /// directory, since it then looks at each file and leaves out those that have gone.
+    /// The names, without the folder, of the few objects directly in a folder. Unlike [`Self::list`], it does not look at a
+    /// directory's files, and so includes the half written. One that is created or deleted meanwhile may be left out.
     pub(crate) async fn list_at_once(&self, folder: &str) -> Result<Vec<String>> {
         let Some(root) = &self.directory else {
             let names = self.with_second_request(|| self.list(folder)).await?;
@@ -55,7 +55,7 @@ impl Store {
         };
         match self.timed(folder, self.call(|_| compute(read))).await? {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
-            listed => listed.map_err(Error::unreadable),
+            listed => listed.map(shuffled).map_err(Error::unreadable),
         }
     }
 
@@ -68,7 +68,7 @@ impl Store {
         Ok(())
     }
 
-    /// The objects below `folder`. S3 gives them in the order of their names, and a directory in none.
+    /// The objects below `folder`, in no order.
     pub(crate) fn pages<'a>(&'a self, folder: &'a str) -> BoxStream<'a, Result<Vec<Listed>>> {
         let all = match self.directory.clone() {
             Some(root) => Unread::Directory(Box::new(directory::files(root, folder, usize::MAX))),
@@ -78,7 +78,7 @@ impl Store {
             let Some(unread) = unread else { return Ok(None) };
             let (page, unread) = self.next_page(folder, unread).await?;
             let unread = (page.len() == LISTING_PAGE).then_some(unread);
-            Ok(Some((page, unread)))
+            Ok(Some((shuffled(page), unread)))
         };
         stream::try_unfold(Some(all), next).boxed()
     }
@@ -131,7 +131,10 @@ impl Store {
     pub(crate) async fn files(&self, folder: &str) -> Result<Vec<String>> {
         if let Some(root) = self.directory.clone() {
             let files = directory::files(root, folder, 1);
-            return self.list_directory(folder, || files.map(|file| Ok(file?.name)).collect()).await;
+            return self
+                .list_directory(folder, || files.map(|file| Ok(file?.name)).collect())
+                .await
+                .map(shuffled);
         }
         Ok(self.list_one_level(folder).await?.objects.into_iter().map(|it| it.location.into()).collect())
     }
@@ -139,7 +142,7 @@ impl Store {
     /// The names of the folders directly in `folder`.
     pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
         if let Some(path) = self.directory.as_ref().map(|root| root.join(folder)) {
-            return self.list_directory(folder, || directory::folders(path)).await;
+            return self.list_directory(folder, || directory::folders(path)).await.map(shuffled);
         }
         let folders = self.list_one_level(folder).await?.common_prefixes;
         Ok(folders.iter().filter_map(|path| path.filename().map(String::from)).collect())
@@ -156,7 +159,10 @@ impl Store {
     async fn list_one_level(&self, folder: &str) -> Result<ListResult> {
         let path = Path::from(folder);
         let list = self.call(|objects| async move { objects.list_with_delimiter(Some(&path)).await });
-        self.list_bucket(folder, list).await
+        let mut listed = self.list_bucket(folder, list).await?;
+        (listed.objects, listed.common_prefixes) =
+            (shuffled(listed.objects), shuffled(listed.common_prefixes));
+        Ok(listed)
     }
 
     /// A bucket lists a folder that it lacks as empty, so "not found" is a failure like any other.
@@ -177,4 +183,9 @@ impl Store {
         self.traffic.lock().listings += 1;
         self.timed(folder, self.call(|_| compute(list))).await?.map_err(Error::unreadable)
     }
+}
+
+fn shuffled<T>(mut listed: Vec<T>) -> Vec<T> {
+    listed.shuffle(&mut rand::rng());
+    listed
 }

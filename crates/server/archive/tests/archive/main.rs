@@ -7,6 +7,7 @@ mod follow;
 mod ids;
 mod listings;
 mod lockers;
+mod memory;
 mod mirrors;
 mod programs;
 mod recent;

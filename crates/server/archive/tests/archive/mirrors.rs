@@ -188,7 +188,7 @@ async fn rows_that_a_look_up_finds_damaged_are_restored_without_waiting_for_the_
 #[tokio::test]
 async fn in_a_bucket_a_file_is_the_receipt_only_of_the_writer_that_created_it_there() {
     let bucket = async || {
-        let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+        let store = crate::memory::in_memory();
         let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
         Archive::create(&store, manifest, &[IdRange::ALL]).await.map(|()| store).unwrap()
     };

@@ -1,6 +1,5 @@
 //! Reading the ends of all streams, as each shard does after most witnesses have restarted.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, future::try_join_all};
@@ -59,8 +58,7 @@ async fn serials_for_late_shard(archive: &Archive, time: u64) -> Result<Vec<u64>
 
 #[tokio::test(start_paused = true)]
 async fn a_late_shard_finds_the_few_segments_that_spend_its_coins_with_few_calls_in_a_row() {
-    let store =
-        Store::new(Arc::new(object_store::memory::InMemory::new())).with_delay(Duration::from_secs(1));
+    let store = crate::memory::in_memory().with_delay(Duration::from_secs(1));
     let mut parents = [HALF - 1; 200];
     (parents[2], parents[3], parents[150]) = (HALF, HALF, u32::MAX);
     let archive = spending(&store, &parents).await;

@@ -1,79 +1,14 @@
 //! A store that keeps checksums fails every read of a damaged file, until the file is written again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
-use async_trait::async_trait;
-use futures::stream::{self, BoxStream, StreamExt};
-use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
-};
-use parking_lot::Mutex;
 use tollgate_archive::{Archive, ArchiveManifest, Mirrors, Store, names};
 use tollgate_topology::IdRange;
 
+use crate::memory::{Faulty, in_memory};
 use crate::mirrors::{append, node_on, writer};
 use crate::support::*;
-
-#[derive(Debug, Default)]
-struct Faulty {
-    objects: InMemory,
-    rotten: Mutex<BTreeSet<String>>,
-    is_down: AtomicBool,
-    lists_late: bool,
-}
-
-fn refuse_if(is_refused: bool) -> Result<()> {
-    if is_refused { Err(object_store::Error::Generic { store: "S3", source: "503".into() }) } else { Ok(()) }
-}
-
-impl std::fmt::Display for Faulty {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.objects.fmt(formatter)
-    }
-}
-
-#[async_trait]
-impl ObjectStore for Faulty {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.objects
-            .put_opts(path, payload, options)
-            .await
-            .inspect(|_| _ = self.rotten.lock().remove(path.as_ref()))
-    }
-
-    async fn put_multipart_opts(
-        &self,
-        path: &Path,
-        options: PutMultipartOptions,
-    ) -> Result<Box<dyn MultipartUpload>> {
-        self.objects.put_multipart_opts(path, options).await
-    }
-
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        refuse_if(self.is_down.load(Relaxed) || self.rotten.lock().contains(path.as_ref()))?;
-        self.objects.get_opts(path, options).await
-    }
-
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
-    }
-
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        if self.lists_late { stream::empty().boxed() } else { self.objects.list(prefix) }
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        refuse_if(self.is_down.load(Relaxed))?;
-        self.objects.list_with_delimiter(prefix).await
-    }
-
-    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        self.objects.copy_opts(from, to, options).await
-    }
-}
 
 /// Two stores with one segment, a node that has read nothing yet, and the segment's name.
 async fn with_a_segment() -> ([Arc<Faulty>; 2], Mirrors, String) {
@@ -156,7 +91,7 @@ async fn a_copy_fails_for_a_file_that_no_store_can_read_and_does_not_call_it_dam
     let open = |store: Store| Archive::open(store.with_only_proved_damage(), LEDGER, 0, Default::default());
     let sources =
         futures::future::try_join_all(servers.clone().map(|it| open(Store::new(it)))).await.unwrap();
-    let target = Store::new(Arc::new(InMemory::new()));
+    let target = in_memory();
     servers.iter().for_each(|server| _ = server.rotten.lock().insert(name.clone()));
     assert!(Archive::copy_all(&sources, &target, || ()).await.unwrap_err().is_transient());
 

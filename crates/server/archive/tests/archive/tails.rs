@@ -1,13 +1,13 @@
 //! What a follower needs of its store.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use object_store::memory::InMemory;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
-use tollgate_archive::{Store, Tails};
+use tollgate_archive::Tails;
 
+use crate::memory::in_memory;
 use crate::support::*;
 
 #[tokio::test]
@@ -27,14 +27,17 @@ async fn a_write_that_meets_a_silent_connection_is_made_again_on_a_new_one() {
 }
 
 #[tokio::test]
-async fn deleting_lists_little_more_than_is_old_and_keeps_what_was_just_written() {
-    let store = Store::new(Arc::new(InMemory::new()));
+async fn deleting_finds_every_old_file_in_one_listing_and_keeps_what_was_just_written() {
+    let store = in_memory();
     let (tails, hour) = (Tails::of(store.clone(), LEDGER, 0), Duration::from_secs(3600));
     for time in 0..10_000 {
         tails.write(&[], time).await.unwrap();
     }
     tails.delete_before(1500, SystemTime::now() + hour).await.unwrap();
-    assert_eq!(store.traffic().listings, 3);
+    assert_eq!(store.traffic().listings, 11);
+    // Most pages have no old file now.
+    tails.delete_before(1503, SystemTime::now() + hour).await.unwrap();
     tails.delete_before(5000, SystemTime::now() - hour).await.unwrap();
-    assert!(tails.list().await.unwrap().into_iter().map(|(_, time)| time).eq(1500..10_000));
+    let left = BTreeSet::from_iter(tails.list().await.unwrap().into_iter().map(|(_, time)| time));
+    assert!(left.into_iter().eq(1503..10_000));
 }

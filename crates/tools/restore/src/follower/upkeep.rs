@@ -11,6 +11,8 @@ use tollgate_client::feed::FeedCursor;
 /// Well below the interval between uploads, so that the saved cursor is nearly always still in the spools.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const UPKEEP_EVERY: Duration = Duration::from_secs(30);
+/// Deleting lists all that is kept. With so many passes while a file lives, the cost does not grow with `keep_for`.
+const DELETIONS_PER_KEEP: u32 = 30;
 
 /// The saved cursor of each ledger that has been followed into this store. It waits for as long as the store is down.
 pub(super) async fn saved_cursors(store: &Store) -> Vec<FeedCursor> {
@@ -52,10 +54,15 @@ pub(super) async fn tidy(
     keep_for: Duration,
     mut stored: watch::Receiver<FeedCursor>,
 ) -> Infallible {
+    let mut deleted_at: Option<Instant> = None;
     loop {
         let (tails, cursor) = latest(store, &mut stored).await;
         let upkeep = async {
             tails.write(&[], cursor.complete_until()).await?;
+            if deleted_at.is_some_and(|it| it.elapsed() < keep_for / DELETIONS_PER_KEEP) {
+                return Ok(());
+            }
+            deleted_at = Some(Instant::now());
             // After a stop, ledger time runs faster than any clock. So a file must be old by both.
             let written = SystemTime::now().checked_sub(keep_for).unwrap_or(SystemTime::UNIX_EPOCH);
             tails.delete_before(super::earlier_by(cursor.complete_until(), keep_for), written).await
