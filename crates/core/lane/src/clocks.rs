@@ -7,11 +7,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_ledger::VoterClocks;
+use tollgate_multiraft::disk::{Disk, History};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{
     CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR, doubt_after_start,
 };
 use tollgate_topology::{Membership, NodeId, Now, Timestamp, WitnessId};
+
+use crate::group::{GroupMachine, Host};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Machine {
@@ -21,7 +24,7 @@ pub(crate) enum Machine {
 
 pub(crate) struct WallClocks {
     me: Machine,
-    pub own: Timestamp,
+    own: Timestamp,
     /// The last reading of this node's clock that was no jump, and when it was taken.
     steady: Option<(Timestamp, Now)>,
     first_tick: Option<Now>,
@@ -34,11 +37,33 @@ impl WallClocks {
         Self { me: Machine::Node(me), own, steady: None, first_tick: None, others: BTreeMap::new() }
     }
 
+    pub fn set_own(&mut self, reading: Timestamp) {
+        self.own = reading;
+    }
+
+    pub fn own(&self) -> Timestamp {
+        self.own
+    }
+
     pub fn hear(&mut self, now: Now, from: Machine, reading: Timestamp) {
         self.others.insert(from, (reading, now));
     }
 
-    pub fn tick(&mut self, now: Now) {
+    /// Tells each shard that the host leads what its voters' clocks read.
+    pub fn tell_shards<D: Disk + History>(&mut self, now: Now, host: &mut Host<D>, max_lifetime_s: u32) {
+        self.tick(now);
+        for group in Vec::from_iter(host.machines_mut().map(|(group, _)| group)) {
+            let machines = host.leads(group).then(|| (host.membership(group), host.witnesses_of(group)));
+            if let (Some((members, witnesses)), Some(GroupMachine::Shard(shard))) =
+                (machines, host.machine_mut(group))
+            {
+                let clocks = self.of_shard(now, (&members, &witnesses), shard.state().ledger_time());
+                shard.read_clocks(now, clocks, Duration::from_secs(max_lifetime_s.into()));
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Now) {
         self.first_tick.get_or_insert(now);
         self.others.retain(|_, (_, heard)| now < *heard + CLOCK_MEMORY);
         let has_jumped = |&steady: &(Timestamp, Now)| {
@@ -50,7 +75,7 @@ impl WallClocks {
     }
 
     /// What the clocks say to the leader of a shard whose time is `ledger_time`.
-    pub fn of_shard(
+    fn of_shard(
         &self,
         now: Now,
         (membership, witnesses): (&Membership, &[WitnessId]),

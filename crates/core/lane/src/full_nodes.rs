@@ -28,12 +28,25 @@ impl<T: Copy> FullNodes<T> {
 
     /// What the group's members have said, going by these routes.
     pub fn of_members(&self, group: GroupId, routes: &[Route]) -> impl Iterator<Item = T> {
-        let is_member =
-            move |node| routes.iter().any(|it| it.group == group && it.membership.on(node).is_some());
+        let is_member = move |node| members_of(group, routes).any(|it| it == node);
         self.said.iter().filter(move |(node, _)| is_member(**node)).map(|(_, &(what, _))| what)
     }
 
     pub fn have_member_of(&self, group: GroupId, routes: &[Route]) -> bool {
         self.of_members(group, routes).next().is_some()
     }
+}
+
+pub(crate) fn members_of(group: GroupId, routes: &[Route]) -> impl Iterator<Item = NodeId> {
+    routes.iter().filter(move |route| route.group == group).flat_map(|route| route.membership.nodes())
+}
+
+/// Node 1 is in both, node 2 only in the first, and node 3 only in the second.
+#[cfg(test)]
+pub(crate) fn two_shards() -> [Route; 2] {
+    use tollgate_topology::{IdRange, Membership};
+    [(0, [1, 2]), (1 << 31, [1, 3])].map(|(first, nodes)| {
+        let (group, membership) = (GroupId::shard(first, 0), Membership::founding(nodes.map(NodeId)));
+        Route { group, range: IdRange::ALL, membership, term: 1, leader: None }
+    })
 }

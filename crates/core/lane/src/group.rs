@@ -5,13 +5,22 @@ use std::ops::Range;
 use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
-use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, Replay, StateMachine};
+use tollgate_multiraft::disk::{Author, Authors, Disk, History};
+use tollgate_multiraft::{Bounds, MultiRaft, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, Now};
 
 /// The work of restoring one of a lane's groups at its start.
 pub type GroupReplay<D> = Replay<GroupMachine<D>, D>;
+
+pub(crate) type Host<D> = MultiRaft<GroupMachine<D>, D>;
+
+pub(crate) fn shards_mut<D: Disk + History>(host: &mut Host<D>) -> impl Iterator<Item = &mut Shard<D>> {
+    host.machines_mut().filter_map(|(_, machine)| match machine {
+        GroupMachine::Shard(shard) => Some(&mut **shard),
+        GroupMachine::Directory(_) => None,
+    })
+}
 
 pub enum GroupMachine<H> {
     Shard(Box<Shard<H>>),

@@ -7,11 +7,11 @@ use tollgate_directory::{ReplicaReport, ReplicaState, RosterReport};
 use tollgate_flow::Refusals;
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
-use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus, WitnessContact};
+use tollgate_multiraft::{Phase, ReplicaStatus, WitnessContact};
 use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
 
-use crate::group::GroupMachine;
+use crate::group::{GroupMachine, Host};
 
 /// An estimate that covers a coin's cell in the table, and its share of the empty ones.
 const MEMORY_BYTES_PER_COIN: u64 = 32;
@@ -53,10 +53,7 @@ pub struct ReplicaStats {
     pub shard: tollgate_ledger::ShardStats,
 }
 
-pub(crate) fn replica_stats<D: Disk + History>(
-    me: NodeId,
-    host: &MultiRaft<GroupMachine<D>, D>,
-) -> Vec<ReplicaStats> {
+pub(crate) fn replica_stats<D: Disk + History>(me: NodeId, host: &Host<D>) -> Vec<ReplicaStats> {
     let stats = |status: ReplicaStatus| match host.machine(status.group) {
         Some(GroupMachine::Shard(shard)) => {
             let (coins, claims) = (shard.state().coin_count(), shard.state().claim_count());
@@ -107,11 +104,7 @@ struct RateMeter {
 }
 
 impl Reporter {
-    pub fn reports<D: Disk + History>(
-        &mut self,
-        now: Now,
-        host: &MultiRaft<GroupMachine<D>, D>,
-    ) -> Vec<ReplicaReport> {
+    pub fn reports<D: Disk + History>(&mut self, now: Now, host: &Host<D>) -> Vec<ReplicaReport> {
         self.0.retain(|&group, _| host.leads(group));
         let report = |status: ReplicaStatus| ReplicaReport {
             slow_voters: host.slow_voters(status.group),

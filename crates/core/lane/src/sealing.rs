@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use tollgate_directory::horizon_behind;
 use tollgate_ledger::SealPart;
+use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::{Disk, DiskJob, ExpiredRows, History};
-use tollgate_multiraft::{MultiRaft, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, Now};
 
-use crate::group::GroupMachine;
+use crate::group::{GroupMachine, Host};
 
 /// How long the directory's target may stand still. It is half an hour by default, and always over a step of idle shards' time.
 fn patience(grace_s: u32) -> Duration {
@@ -50,7 +50,7 @@ impl<D: Disk + History> Sealing<D> {
         }
     }
 
-    pub fn tick(&mut self, now: Now, host: &mut MultiRaft<GroupMachine<D>, D>, target: Expiry, grace_s: u32) {
+    pub fn tick(&mut self, now: Now, host: &mut Host<D>, target: Expiry, grace_s: u32) {
         if target > self.target.0 {
             self.target = (target, now);
         }
@@ -82,7 +82,7 @@ impl<D: Disk + History> Sealing<D> {
         }
     }
 
-    pub fn finish(&mut self, now: Now, host: &mut MultiRaft<GroupMachine<D>, D>, outcome: SealOutcome) {
+    pub fn finish(&mut self, now: Now, host: &mut Host<D>, outcome: SealOutcome) {
         assert!(std::mem::take(&mut self.is_under_way), "a seal ends once");
         if let Some(GroupMachine::Shard(shard)) = host.machine_mut(outcome.group) {
             shard.finish_seal(now, outcome.part, outcome.is_sealed);

@@ -13,7 +13,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::{Expiry, PaymentId};
 use tollgate_probe::{Bug, planted};
 
-use crate::disk::HistoryRecord;
+/// What a shard remembers of an accepted payment, until its horizon has passed the expiry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryRecord {
+    /// The payment's number among those that its shard accepted, counting on from the shards that it was split from. It
+    /// is below 2^48.
+    pub serial: u64,
+    pub outputs: u16,
+}
 
 /// Names one writer of rows: a state from when it is restored or founded, or one fetch of a snapshot. It is never used again, and
 /// means nothing on another node. The two sides of a split share theirs, since their ranges are apart.

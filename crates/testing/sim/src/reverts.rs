@@ -134,9 +134,8 @@ impl World {
                         input.give_to(lane, now);
                     }
                     Call::Poll(now, wall_clock) => {
-                        lane.set_wall_clock(wall_clock);
                         let mut output = LaneOutput::default();
-                        lane.poll(now, &mut output);
+                        lane.poll(now, wall_clock, &mut output);
                         for effect in output.effects {
                             match effect {
                                 LaneEffect::Upload(group, mut upload) => {

@@ -5,6 +5,7 @@ use tollgate_ledger::{ShardReply, Upload};
 use tollgate_multiraft::{Superseded, disk::ExpiredRows};
 use tollgate_payment::{ClientResponse, CoinId, PaymentId};
 use tollgate_topology::{ClientId, GroupId, NodeId};
+use tollgate_trace::Span;
 use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 #[cfg(doc)]
@@ -23,6 +24,8 @@ pub struct LaneOutput {
     pub contested: Vec<(CoinId, PaymentId)>,
     /// Shards whose leaders have just signalled backpressure.
     pub backpressure: Vec<GroupId>,
+    /// The spans of sampled payments that have ended.
+    pub spans: Vec<Span>,
     pub effects: Vec<LaneEffect>,
     /// Another process has taken this node's place. This one must end, and act on nothing else here.
     pub superseded: Option<Superseded>,

@@ -91,7 +91,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
             LaneEvent::Order(order) => self.host.order(now, order),
             LaneEvent::HandOver => {
-                self.stopping = true;
+                self.report.stopping = true;
                 self.host.hand_over();
                 self.agent.hurry();
             }
@@ -107,17 +107,17 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::SpoolRead(caller, place) => {
                 self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place)))
             }
-            LaneEvent::Memory(memory) => self.memory = memory,
+            LaneEvent::Memory(memory) => self.quotas.set_memory(memory),
             LaneEvent::DiskSpace { is_full, snapshot_room } => {
-                self.is_disk_full = is_full;
+                self.spools.set_disk_full(is_full);
                 self.host.set_disk_full(is_full, snapshot_room);
             }
             LaneEvent::Slowness(slowness) => self.slowness = Some(slowness),
             LaneEvent::UnfitToLead(is_unfit) => self.is_unfit_to_lead = is_unfit,
-            LaneEvent::SavedViewVersion(version) => self.saved_view_version = version,
-            LaneEvent::Build(build) => self.build = build,
-            LaneEvent::Traffic(traffic) => self.traffic = *traffic,
-            LaneEvent::Alarms(alarms) => self.alarms = alarms,
+            LaneEvent::SavedViewVersion(version) => self.report.saved_view_version = version,
+            LaneEvent::Build(build) => self.report.build = build,
+            LaneEvent::Traffic(traffic) => self.report.traffic = traffic,
+            LaneEvent::Alarms(alarms) => self.report.alarms = alarms,
         }
     }
 

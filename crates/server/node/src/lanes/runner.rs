@@ -260,9 +260,8 @@ impl<'a> LaneRunner<'a> {
 
     fn poll(&mut self) {
         let now = self.shared.started.elapsed();
-        self.lane.set_wall_clock(process::wall_clock());
         self.lane.stir(super::entropy::entropy());
-        self.lane.poll(now, &mut self.output);
+        self.lane.poll(now, process::wall_clock(), &mut self.output);
         if let Some(Superseded { group, reported_by }) = self.output.superseded {
             let reported_by = tollgate_operator::names(self.lane.view(), [reported_by].into_iter());
             crate::superseded::exit(
@@ -271,7 +270,7 @@ impl<'a> LaneRunner<'a> {
             );
         }
         self.send_messages();
-        self.shared.spans.add(self.lane.take_spans());
+        self.shared.spans.add(self.output.spans.drain(..));
         self.open_requests.answer(now, &mut self.output.responses, self.shared);
         let heard = self.earlier_polls.date(self.shared.started + now);
         if !self.output.contested.is_empty() {
