@@ -3,28 +3,33 @@
 //! Every write goes to every store, so a node stops writing only if the witnesses miss its probes in all of its stores.
 //! That denial outlasts restarts, and ends only when enough of them see a probe. A node also waits for some witness's first answer.
 //! That costs nothing, since no shard uploads or trims without witnesses.
+//!
+//! Stores can also be swapped between two checks. So the witnesses [read back](read_back) each file before its shard drops it.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::sleep;
-use tollgate_archive::{Error, Probe};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout_at};
+use tollgate_archive::{Error, Probe, Written};
 use tollgate_directory::Genesis;
 use tollgate_durable::Readers;
-use tollgate_witness::{ClusterId, ProbeSearch};
+use tollgate_witness::{ClusterId, Look, Sought};
 
 use crate::archiver::Archiver;
 use crate::zones::take_zones_in_turn;
 
 /// A witness has longer for a store that is slow at this node.
 const LOOK_WITHIN: Duration = Duration::from_secs(2);
-/// So many witnesses that agree settle it, and so one that has the wrong stores stops nothing while the others answer.
+/// So many votes settle it, if no witness dissents.
 const ENOUGH: usize = 2;
 const FIRST_ASKED: usize = 3;
+const LEAST_TO_DISSENT: Duration = Duration::from_millis(100);
 /// An empty file in the data directory, while the witnesses' denial stands.
 const FILE: &str = "archive-denied";
 
@@ -38,13 +43,27 @@ enum Verdict {
     Unseen,
 }
 
-/// The answers about one probe.
+/// The votes on one question. With three zones or more, each has one, since its machines are often set up alike. Otherwise
+/// each witness has one.
 #[derive(Clone, Copy, Default)]
 struct Tally {
     asked: usize,
     heard: usize,
     seeing: usize,
     blind: usize,
+}
+
+impl Tally {
+    /// Each voter has a lead, by which more of its witnesses see than are blind, if any has answered.
+    fn of<V>(leads: &BTreeMap<V, Option<i32>>) -> Self {
+        let count = |is: fn(i32) -> bool| leads.values().flatten().filter(|lead| is(**lead)).count();
+        Self {
+            asked: leads.len(),
+            heard: count(|_| true),
+            seeing: count(|it| it > 0),
+            blind: count(|it| it < 0),
+        }
+    }
 }
 
 pub(crate) struct Denial {
@@ -104,45 +123,82 @@ pub(crate) async fn ask_witnesses(
     store: usize,
     probe: Probe,
 ) -> Result<(), Error> {
-    let (view, archive) = (archiver.view.borrow().clone(), &archiver.archive);
-    if archive.discards() {
-        return archive.denial.note(store, Tally { asked: 1, heard: 1, seeing: 1, blind: 0 });
-    }
-    let patience = LOOK_WITHIN + 4 * archive.lease.slowness(store);
-    let search = ProbeSearch { probe, store: store as u32, patience_ms: patience.as_millis() as u32 };
+    let archive = &archiver.archive;
     let cluster = ClusterId { ledger: genesis.ledger.id, epoch: genesis.epoch };
+    let tally = match archive.discards() {
+        true => Tally { asked: 1, heard: 1, seeing: 1, blind: 0 },
+        false => ask(archiver, cluster, store, Sought::Probe(probe)).await,
+    };
+    archive.denial.note(store, tally)
+}
+
+/// It fails if the witnesses miss these files in all of their stores. If they cannot tell, the last check stands.
+pub(crate) async fn read_back(archiver: &Archiver, written: Written) -> Result<(), Error> {
+    if archiver.archive.discards() || !archiver.view.borrow().format.uses(27) {
+        return Ok(());
+    }
+    let any = archiver.archive.stores.any().ok_or(Error::Untrusted)?;
+    let cluster = ClusterId { ledger: any.ledger(), epoch: any.epoch().number };
+    let store = rand::random_range(0..archiver.archive.locations.len());
+    let Tally { seeing, blind, .. } = ask(archiver, cluster, store, Sought::Written(written)).await;
+    if blind > seeing { Err(Error::UnseenByWitnesses) } else { Ok(()) }
+}
+
+async fn ask(archiver: &Archiver, cluster: ClusterId, store: usize, sought: Sought) -> Tally {
+    let view = archiver.view.borrow().clone();
+    let patience = LOOK_WITHIN + 4 * archiver.archive.lease.slowness(store);
+    let look = Look { store: store as u32, patience_ms: patience.as_millis() as u32 };
     let caller = (&archiver.peers.identity, archiver.peers.from);
     let mut witnesses = Vec::from_iter(view.witnesses.present().map(|it| &it.profile));
-    take_zones_in_turn(&mut witnesses, |it| &it.zone);
-    let asks = Vec::from_iter(witnesses.iter().map(|it| search.at(caller, cluster, &it.peer_address)));
-    archive.denial.note(store, tally(asks, patience / 4).await)
+    // Otherwise the first three would answer for the whole cluster.
+    witnesses.shuffle(&mut rand::rng());
+    let has_zones = take_zones_in_turn(&mut witnesses, |it| &it.zone).len() >= 3;
+    let asks = witnesses.iter().map(|it| {
+        let voter = if has_zones { it.zone.as_str() } else { it.name.as_str() };
+        (voter, look.at(sought.clone(), caller, cluster, &it.peer_address))
+    });
+    tally(asks.collect(), patience / 4).await
 }
 
 /// After each `pause` it asks twice as many more, so that silent witnesses cost little of the lease, however many they are.
-async fn tally(asks: Vec<impl Future<Output = io::Result<Option<bool>>>>, pause: Duration) -> Tally {
-    let mut tally = Tally { asked: asks.len(), ..Tally::default() };
-    let mut answers = FuturesUnordered::new();
-    for (place, ask) in asks.into_iter().enumerate() {
+/// When two agree, the third has as long again to dissent. Once two witnesses differ, all are heard.
+async fn tally<V: Ord + Copy>(
+    asks: Vec<(V, impl Future<Output = io::Result<Option<bool>>>)>,
+    pause: Duration,
+) -> Tally {
+    let (mut leads, mut answers) = (BTreeMap::new(), FuturesUnordered::new());
+    for (place, (voter, ask)) in asks.into_iter().enumerate() {
+        leads.insert(voter, None);
         answers.push(async move {
             sleep(pause * (1 + place / FIRST_ASKED).ilog2()).await;
-            ask.await
+            (voter, ask.await)
         });
     }
-    while tally.seeing.max(tally.blind) < ENOUGH
-        && let Some(answer) = answers.next().await
-    {
-        tally.heard += usize::from(answer.is_ok());
-        tally.seeing += usize::from(matches!(answer, Ok(Some(true))));
-        tally.blind += usize::from(matches!(answer, Ok(Some(false))));
+    let (began, mut ended, mut said) = (Instant::now(), 0, [false; 2]);
+    loop {
+        let tally = Tally::of(&leads);
+        let next = match tally.seeing.max(tally.blind) >= ENOUGH && said != [true; 2] {
+            true if ended >= FIRST_ASKED => None,
+            true => {
+                let whole = (2 * began.elapsed()).max(LEAST_TO_DISSENT).min(pause);
+                timeout_at(began + whole, answers.next()).await.ok().flatten()
+            }
+            false => answers.next().await,
+        };
+        let Some((voter, answer)) = next else { return tally };
+        ended += 1;
+        let Ok(sees) = answer else { continue };
+        let lead = leads.entry(voter).or_default().get_or_insert(0);
+        if let Some(sees) = sees {
+            *lead += if sees { 1 } else { -1 };
+            said[usize::from(sees)] = true;
+        }
     }
-    tally
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-
-    use tollgate_known_bug::known_bug;
 
     use super::*;
 
@@ -168,24 +224,39 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let denial = Denial::load(folder.path(), 1);
         let is_denied = async |on_clones: usize| {
-            let asks = (0..9).map(|place| async move { Ok(Some(place < on_clones)) });
+            let asks = (0..9).map(|place| (place % 3, async move { Ok(Some(place < on_clones)) }));
             denial.note(0, tally(asks.collect(), LOOK_WITHIN / 4).await).is_err()
         };
         assert!(is_denied(1).await);
-        let is_denied = is_denied(2).await;
-        known_bug("clones-of-every-store", "may write", || assert!(is_denied, "the node may write"));
+        assert!(is_denied(2).await, "the node may write");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_zone_has_one_vote_however_many_witnesses_it_has_and_however_quick() {
+        for wrong_sees in [true, false] {
+            let ask = |zone: usize| async move {
+                sleep(Duration::from_millis([1, 1_500, 1_800][zone])).await;
+                Ok(Some((zone == 0) == wrong_sees))
+            };
+            let asks = [0, 1, 2, 0, 0, 0, 0].map(|zone| (zone, ask(zone)));
+            let Tally { seeing, blind, .. } = tally(asks.into(), LOOK_WITHIN / 4).await;
+            assert_eq!((seeing, blind), if wrong_sees { (1, 2) } else { (2, 1) });
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn many_silent_witnesses_delay_the_others_little_and_none_is_asked_needlessly() {
-        for (silent, most_asked, longest) in [(0, 3, 100), (1, 3, 100), (48, 93, 2_100)] {
+        for (silent, votes, most_asked, longest) in [(0, 3, 3, 100), (1, 2, 3, 100), (48, 2, 93, 2_100)] {
             let (asked, began) = (&Cell::new(0), tokio::time::Instant::now());
             let ask = |place| async move {
                 asked.set(asked.get() + 1);
                 sleep(Duration::from_millis(if place < silent { 4_000 } else { 50 })).await;
                 if place < silent { Err(io::ErrorKind::TimedOut.into()) } else { Ok(Some(true)) }
             };
-            assert_eq!(tally(Vec::from_iter((0..144).map(ask)), LOOK_WITHIN / 4).await.seeing, 2);
+            assert_eq!(
+                tally(Vec::from_iter((0..144).map(|it| (it % 3, ask(it)))), LOOK_WITHIN / 4).await.seeing,
+                votes
+            );
             assert!(asked.get() <= most_asked && began.elapsed().as_millis() <= longest, "{silent}");
         }
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Appended, Error, Record, Writer};
+use tollgate_archive::{Appended, Error, Record, Writer, Written};
 use tollgate_lane::{SpoolSlice, Upload, UploadOutcome, WitnessRequest};
 use tollgate_topology::GroupId;
 
 use crate::archiver::Archiver;
+use crate::clones::read_back;
 use crate::cold_start;
 use crate::health::Work;
 
@@ -49,7 +50,13 @@ async fn run(archiver: &Arc<Archiver>, group: GroupId, mut upload: Upload) -> Re
         return Ok(UploadOutcome::Failed);
     };
     let writer = Writer { node: archiver.settings.node, group };
-    let append = stores.append(writer, (from, upload.horizon), records, watermark);
+    let append = async {
+        let appended = stores.append(writer, (from, upload.horizon), records, watermark).await?;
+        if let Appended::TrimTo(end) = appended {
+            read_back(archiver, Written::Segment { start: from, end }).await?;
+        }
+        Ok(appended)
+    };
     let (outcome, archived) = match archiver.archive.lease.covering(append).await? {
         Appended::TrimTo(end) => (UploadOutcome::Stored { start: from, end }, end.serial - from.serial),
         Appended::Idle => (UploadOutcome::Idle, 0),

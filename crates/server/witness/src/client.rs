@@ -301,7 +301,7 @@ impl Line {
                 }
                 Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
                 Reply::Revoked(names) => *self.refused.lock() = names,
-                Reply::RivalRestore(_) | Reply::Reminded | Reply::LastRotation(_) | Reply::SeesProbe(_) => {}
+                Reply::RivalRestore(_) | Reply::Reminded | Reply::LastRotation(_) | Reply::Sees(_) => {}
             }
             Ok(())
         };

@@ -199,7 +199,10 @@ impl Desk {
             // A raise repeats it until the status shows the format.
             Request::RequireFormat(_) => (None, Some(Request::Status)),
             Request::Revoke(_) | Request::Remind(_) | Request::Status => return Some(request),
-            Request::AllMarks { .. } | Request::AdmitRestore(_) | Request::SeekProbe(_) => return None,
+            Request::AllMarks { .. }
+            | Request::AdmitRestore(_)
+            | Request::SeekProbe(..)
+            | Request::SeekWritten(..) => return None,
         };
         let Some(revoked) = revoked else { return harmless };
         self.end_hearing(revoked);
@@ -234,7 +237,7 @@ impl Desk {
                 self.witness.note_rotation(number);
                 Reply::LastRotation(self.witness.last_rotation())
             }
-            Request::SeekProbe(_) => unreachable!("the lookout answers it"),
+            Request::SeekProbe(..) | Request::SeekWritten(..) => unreachable!("the lookout answers it"),
             Request::RequireFormat(format) => {
                 self.disk.require_format(format, &mut self.witness)?;
                 Reply::Status(self.status())

@@ -24,7 +24,7 @@ mod wire;
 pub use client::{Sent, WitnessAddress, WitnessClient};
 pub use copies::StoreOpener;
 pub use disk::{MARKS, create_disk};
-pub use lookout::ProbeSearch;
+pub use lookout::{Look, Sought};
 pub use operator::{admit_restore, last_rotation, read_marks, retire};
 pub use revoked::{revoked_at_witness, revoked_in_archive};
 pub use server::{WitnessConfig, WitnessServer};

@@ -1,7 +1,7 @@
 //! A witness's second opinion on a node's store.
 //!
 //! Clones of the stores' whole servers look like the stores to nodes that have all mounted them. A witness that has the true
-//! stores does not see those nodes' probes.
+//! stores sees neither those nodes' probes nor what they write.
 
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tollgate_archive::{Archive, ArchiveLimits, Error, Probe};
+use tollgate_archive::{Archive, ArchiveLimits, Error, Probe, Written};
 use tollgate_mesh::{Channel, Messages};
 use tollgate_pki::{Identity, Role};
 
@@ -23,18 +23,26 @@ const LOOKS_AT_ONCE: usize = 64;
 /// For the dial and the reply, besides the look itself.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
+/// Something that a node has put in its stores.
+#[derive(Debug, Clone)]
+pub enum Sought {
+    Probe(Probe),
+    /// Format 27 must be in use.
+    Written(Written),
+}
+
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct ProbeSearch {
-    pub probe: Probe,
+pub struct Look {
     /// The store's number at the node. A witness may have its stores in another order.
     pub store: u32,
     pub patience_ms: u32,
 }
 
-impl ProbeSearch {
-    /// Whether the witness at `address` finds the probe in a store, or `None` if it can read none.
+impl Look {
+    /// Whether the witness at `address` finds it in a store, or `None` if it can read none.
     pub async fn at(
         self,
+        sought: Sought,
         (identity, from): (&Identity, IpAddr),
         cluster: ClusterId,
         address: &str,
@@ -42,10 +50,14 @@ impl ProbeSearch {
         let patience = self.patience() + ANSWER_WITHIN;
         let ask = async {
             let reader = Channel::dial(identity, from, address, Role::Witness, cluster).await?;
-            exchange(reader, Request::SeekProbe(self), patience).await
+            let request = match sought {
+                Sought::Probe(probe) => Request::SeekProbe(probe, self),
+                Sought::Written(written) => Request::SeekWritten(written, self),
+            };
+            exchange(reader, request, patience).await
         };
         match timeout(patience, ask).await?? {
-            Reply::SeesProbe(sees) => Ok(sees),
+            Reply::Sees(sees) => Ok(sees),
             _ => Err(io::ErrorKind::InvalidData.into()),
         }
     }
@@ -68,24 +80,24 @@ impl Lookout {
         Arc::new(Self { cluster, stores: stores.collect(), runtime: tokio::runtime::Handle::current() })
     }
 
-    pub fn answer(self: &Arc<Self>, channel: Arc<Channel>, search: ProbeSearch) {
+    pub fn answer(self: &Arc<Self>, channel: Arc<Channel>, sought: Sought, search: Look) {
         let (this, (verdict, so_far)) = (self.clone(), watch::channel(None));
         // It runs to its end, so that a mount that hangs is opened by one thread at a time.
-        let look = self.runtime.spawn(async move { this.look(search, verdict).await });
+        let look = self.runtime.spawn(async move { this.look(&sought, search, verdict).await });
         self.runtime.spawn(async move {
             _ = timeout(search.patience(), look).await;
             let sees = *so_far.borrow();
-            channel.answer(&Messages::of(&Reply::SeesProbe(sees)));
+            channel.answer(&Messages::of(&Reply::Sees(sees)));
         });
     }
 
     /// A store that fails or hangs has no say. A node that shares both is still seen in the other.
-    async fn look(&self, search: ProbeSearch, verdict: watch::Sender<Option<bool>>) {
+    async fn look(&self, sought: &Sought, search: Look, verdict: watch::Sender<Option<bool>>) {
         let count = self.stores.len();
         let mut unasked = (0..count).map(|step| (search.store as usize + step) % count);
         let mut looks = FuturesUnordered::new();
         loop {
-            looks.extend(unasked.next().map(|number| self.has(number, search)));
+            looks.extend(unasked.next().map(|number| self.has(number, sought, search)));
             let next = match unasked.len() {
                 0 => Ok(looks.next().await),
                 _ => timeout(search.patience() / 2, looks.next()).await,
@@ -99,7 +111,7 @@ impl Lookout {
         }
     }
 
-    async fn has(&self, number: usize, search: ProbeSearch) -> anyhow::Result<bool> {
+    async fn has(&self, number: usize, sought: &Sought, search: Look) -> anyhow::Result<bool> {
         let ((opener, opened, looks), ClusterId { ledger, epoch }) = (&self.stores[number], self.cluster);
         let _permit = timeout(search.patience(), looks.acquire()).await??;
         let open = opener.open.clone();
@@ -108,10 +120,14 @@ impl Lookout {
             anyhow::Ok(Archive::open(store, ledger, epoch, ArchiveLimits::default()).await?)
         });
         let archive = opening.await?;
-        match archive.check_probe(search.probe).await {
-            Err(Error::NotShared { .. }) => Ok(archive.check_present().await.map(|()| false)?),
-            seen => Ok(seen.map(|()| true)?),
-        }
+        let has = match sought {
+            Sought::Probe(probe) => match archive.check_probe(*probe).await {
+                Err(Error::NotShared { .. }) => false,
+                seen => seen.map(|()| true)?,
+            },
+            Sought::Written(written) => archive.holds(written).await?,
+        };
+        Ok(has || archive.check_present().await.map(|()| false)?)
     }
 }
 
@@ -132,7 +148,7 @@ mod tests {
             .await
             .unwrap();
         let archive = Archive::open(store.clone(), ledger, 0, ArchiveLimits::default()).await.unwrap();
-        let probe = archive.leave_probe(NodeId(1), 0).await.unwrap();
+        let probe = Sought::Probe(archive.leave_probe(NodeId(1), 0).await.unwrap());
         std::fs::remove_dir_all(folder.path().join(names::PROBES)).unwrap();
         let (_mount, hang) = std::sync::mpsc::channel::<Store>();
         let hang = parking_lot::Mutex::new(hang);
@@ -142,14 +158,14 @@ mod tests {
             StoreOpener { location: "sound".into(), open: Arc::new(move || Ok(store.clone())) },
         ];
         let lookout = Lookout::new(ClusterId { ledger, epoch: 0 }, &stores);
-        let search = |store| ProbeSearch { probe, store, patience_ms: 60_000 };
-        let look = |_| Box::pin(lookout.look(search(0), watch::channel(None).0));
+        let search = |store| Look { store, patience_ms: 60_000 };
+        let look = |_| Box::pin(lookout.look(&probe, search(0), watch::channel(None).0));
         let mut hanging = Vec::from_iter((0..LOOKS_AT_ONCE).map(look));
         assert!(hanging.iter_mut().all(|it| it.now_or_never().is_none()));
 
         let (verdict, mut so_far) = watch::channel(None);
         tokio::select! {
-            () = lookout.look(search(1), verdict) => {}
+            () = lookout.look(&probe, search(1), verdict) => {}
             _ = so_far.changed() => {}
         }
         assert_eq!(*so_far.borrow(), Some(false));

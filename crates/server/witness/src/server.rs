@@ -14,7 +14,7 @@ use tollgate_witness_rules::{Witness, WitnessId, WitnessStart};
 
 use crate::copies::{self, CopyFigures, StoreOpener};
 use crate::desk::{Desk, DeskQueue};
-use crate::lookout::Lookout;
+use crate::lookout::{Lookout, Sought};
 use crate::wire::{ClusterId, Request};
 use crate::{disk::Disk, hearing::Hearing, probes::Probes, revoked::await_archive, uncopied::Uncopied};
 
@@ -149,7 +149,8 @@ async fn read(
                 .map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))?;
         }
         match request {
-            Request::SeekProbe(search) => lookout.answer(channel.clone(), search),
+            Request::SeekProbe(probe, look) => lookout.answer(channel.clone(), Sought::Probe(probe), look),
+            Request::SeekWritten(file, look) => lookout.answer(channel.clone(), Sought::Written(file), look),
             request => queue.push(channel.clone(), request),
         }
         Ok(())

@@ -4,11 +4,12 @@ use std::{collections::BTreeSet, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tollgate_archive::{Probe, Written};
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Formats, GroupId, Incarnation};
 use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Receipt, Standing};
 
-use crate::ProbeSearch;
+use crate::Look;
 
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -38,7 +39,9 @@ pub(crate) enum Request {
     /// Every store has had the issuer's rotation of this number. Since format 26.
     NoteRotation(u32),
     /// Since format 26.
-    SeekProbe(ProbeSearch),
+    SeekProbe(Probe, Look),
+    /// Since format 27.
+    SeekWritten(Written, Look),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,7 +54,7 @@ pub(crate) enum Reply {
     Revoked(BTreeSet<String>),
     Reminded,
     LastRotation(u32),
-    SeesProbe(Option<bool>),
+    Sees(Option<bool>),
 }
 
 /// What a witness says of itself. Counts run from the start of its process.
