@@ -4,7 +4,7 @@ This is the record of why Tollgate is built as it is. Each entry opens with its 
 the options that lost. The rest gives the problem, the measurements and our wrong guesses. For how things work now, read
 [the architecture](../docs/architecture.md), which also defines the terms.
 
-It has four folders, each with a full index: [decisions](decisions/README.md), [open bugs](open-bugs/README.md), [fixed bugs](fixed-bugs/README.md), and
+It has five folders, each with a full index: [decisions](decisions/README.md), [open bugs](open-bugs/README.md), [faults outside the fault model](limits/README.md), [fixed bugs](fixed-bugs/README.md), and
 [what was retired](retired/README.md). [Suspected faults without a test](untested.md) have a list. This page sorts the decisions by subject.
 
 If you are new, start with [fabric-x.md](decisions/fabric-x.md), [claim-protocol.md](decisions/claim-protocol.md) and [witnesses.md](decisions/witnesses.md). Then read

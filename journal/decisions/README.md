@@ -161,4 +161,5 @@
 - [Checking witnesses: four models, and the simulator](witness-model.md)
 - [The witness process, and the nodes' client of it](witness-process.md)
 - [Ledger time goes by the clocks of a shard's voters and witnesses](witnesses-as-clocks.md)
+- [Witnesses read each upload back, and each zone has one vote](witnesses-read-uploads-back.md)
 - [Witnesses: holding the commit](witnesses.md)

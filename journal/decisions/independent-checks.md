@@ -394,7 +394,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 ### What it found
 
 - **Coins are still spent twice if every node goes back to a moment in an outage of the archive.** `all-in-outage` did so 5,032 times. That is [an open bug](../fixed-bugs/outage-forgotten.md).
-- **`all-stores-swap` spent 5,030 coins twice** on fc558d79, before [the fix for disks](../open-bugs/mark-in-one-store.md). With that fix it refused, and gave no wrong answer.
+- **`all-stores-swap` spent 5,030 coins twice** on fc558d79, before [the fix for disks](../limits/mark-in-one-store.md). With that fix it refused, and gave no wrong answer.
   The fix has [a price](../fixed-bugs/reboot-with-a-store-down.md): `reboot-store-lost`, which used to pass, now serves nothing until the lost store is replaced.
 - **`vouch --accept-loss` loses what was not archived, and can create money.** Five schedules accept a loss under load, so they break P1, P2 and others. Each is also judged a second time, without the answers that the operator gave up.
   What then remains is [archived payments whose parents were lost](../fixed-bugs/restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](../fixed-bugs/stopped-replica-serves-the-feed.md). `lost-side-feed` ran again after the fix, and no longer did.
@@ -416,7 +416,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `all-after-outage` | fc558d79 | kept by refusing | |
 | `all-in-outage` | fc558d79 | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](../fixed-bugs/outage-forgotten.md)) | |
 | `all-last-second` | fc558d79 | kept by refusing | |
-| `all-stores-swap` | 127ca913 | kept by refusing | fc558d79: broke P1, P2, P4a, P6, P7, P9, P12 ([mark-in-one-store](../open-bugs/mark-in-one-store.md)) |
+| `all-stores-swap` | 127ca913 | kept by refusing | fc558d79: broke P1, P2, P4a, P6, P7, P9, P12 ([mark-in-one-store](../limits/mark-in-one-store.md)) |
 | `all-with-archive` | | not run | |
 | `archive-copy-each` | 127ca913 | broke P3b ([claims-beside-copied-stores](../fixed-bugs/claims-beside-copied-stores.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
 | `archive-copy-one` | 127ca913 | kept | |
@@ -451,9 +451,9 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `last-write-two` | fc558d79 | kept | |
 | `leader-cut` | 72a76822 | kept | |
 | `leader-without-archive` | 72a76822 | kept | |
-| `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) |
-| `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) | |
-| `lost-tail-splits` | 40d3bd3b | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
+| `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) |
+| `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) | |
+| `lost-tail-splits` | 40d3bd3b | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
 | `machine-id` | b0e33be2 | kept | |
 | `moves` | 127ca913 | kept | |
 | `namesakes` | b0e33be2 | kept | |
@@ -491,9 +491,9 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `reshard-voter-down` | | not run | |
 | `restart-in-outage` | 72a76822 | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
 | `restore-no-marks` | fc558d79 | kept | |
-| `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `restore-twice` | fc558d79 | kept | |
-| `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `routine` | | not run | |
 | `routine-in-outage` | 72a76822 | kept | |
 | `slow-250` | | not run | |
@@ -569,7 +569,7 @@ Each ran once, on three cores of its own. **37 kept every promise, in some cases
 
 | schedule | broke | bug |
 | --- | --- | --- |
-| `all-with-archive` | P1, P2, P4a, P6, P7, P9, P12: 25,073 coins were spent twice | [everything-goes-back](../open-bugs/everything-goes-back.md) |
+| `all-with-archive` | P1, P2, P4a, P6, P7, P9, P12: 25,073 coins were spent twice | [everything-goes-back](../limits/everything-goes-back.md) |
 | `archive-copy-each` | P3b: a claim of 21.8 s, after every node had restarted | [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md) |
 | `clock-all-ahead` | P11 | [all-clocks-ahead](../open-bugs/all-clocks-ahead.md) |
 | `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md) |
@@ -652,11 +652,11 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `hung-follower` | | kept |
 | `last-write-two` | kept | |
 | `leader-without-archive` | kept | |
-| `loss-of-some-shards` | broke P1, P2, P3a, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md)) | |
-| `loss-then-splits` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
-| `lost-side-feed` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) † | |
-| `lost-side-returns` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
-| `lost-tail-splits` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
+| `loss-of-some-shards` | broke P1, P2, P3a, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md)) | |
+| `loss-then-splits` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
+| `lost-side-feed` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) † | |
+| `lost-side-returns` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `lost-tail-splits` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
 | `machine-id` | kept | |
 | `namesakes` | kept | |
 | `old-across-splits` | kept by refusing † | kept by refusing † |
@@ -678,9 +678,9 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `restart-in-outage` | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
 | `restore-flaky` | kept | broke P3b ([replay-outlasts-the-limits](../fixed-bugs/replay-outlasts-the-limits.md)) |
 | `restore-no-marks` | | kept |
-| `restore-orphans` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `restore-orphans` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `restore-then-reshard` | kept | kept |
-| `revocation-dies` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `revocation-dies` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `routine-in-outage` | kept | |
 | `slow-store` | | broke P3b, P10 ([claims-on-a-slow-archive](../fixed-bugs/claims-on-a-slow-archive.md)) |
 | `small-files-lost` | kept | |
@@ -709,7 +709,7 @@ The simulator ran beside them at the lowest priority, and builds during the firs
 
 | schedule | broke | open bug, by its symptoms |
 | --- | --- | --- |
-| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | An operator accepts a loss under load: [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | An operator accepts a loss under load: [all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
 | `loss-of-some-shards` | the same, P3a and P9 | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
 | `empty-and-restart` | P7, P8, P12, P13 | [empty-disk-and-restart](../fixed-bugs/empty-disk-and-restart.md) |
 | `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](../fixed-bugs/restart-stall.md) |
@@ -731,7 +731,7 @@ The fixes after a5fe1c8a were not checked until [the sixth pass](#the-sixth-pass
 | schedule | broke | open bug |
 | --- | --- | --- |
 | `all-in-outage` | P1, P2, P4a, P6, P7, P9, P12: 5,090 coins were spent twice | [outage-forgotten](../fixed-bugs/outage-forgotten.md) |
-| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `lost-side-returns`, `restore-orphans` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `lost-side-returns`, `restore-orphans` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
 | `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
 | `vouched-twin-power`, `vouched-twin-snapshots`, `old-vouch-in-outage` | P13 | [unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md) |
 | `reboot-in-outage`, `reboot-store-lost` | P13 | [reboot-in-an-outage](../fixed-bugs/reboot-in-an-outage.md), [reboot-with-a-store-down](../fixed-bugs/reboot-with-a-store-down.md) |
@@ -763,11 +763,11 @@ Ten clusters ran at a time, on three cores each, and no run was marked as short 
 
 | schedule | broke | open bug, by its symptoms |
 | --- | --- | --- |
-| `lost-tail-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
+| `lost-tail-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../limits/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
 | `loss-then-splits` | the same and P9 | those two. P9 was one payment that was rejected 0.7 s before the restore and accepted after it. A rival for that coin had been due at the same moment, so we take it that the restore lost the rival's spend. |
 | `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
 | `replayed-split` | P1, P2, P3a, P4a, P6, P7, P9, P12 | those three, and [restore-beside-newer-nodes](../fixed-bugs/restore-beside-newer-nodes.md) |
-| `all-with-archive` | P1, P2, P4a, P6, P9, P12 | [everything-goes-back](../open-bugs/everything-goes-back.md) |
+| `all-with-archive` | P1, P2, P4a, P6, P9, P12 | [everything-goes-back](../limits/everything-goes-back.md) |
 
 `replayed-split` had passed twice by refusing, and [a reviewer's run](../fixed-bugs/restore-beside-newer-nodes.md) in which it replayed had broken P1, P2, P4a and P6. This run broke more: 1,089 times a coin was spent by no accepted payment, and the checker counted 1,977 double spends.
 The two payments that we looked at were acked in the last second before the disks went back. We did not trace the others.

@@ -33,7 +33,7 @@ It has one shard and one roster. It leaves out Raft, restarts, old disks and `up
 
 ## What still rests on a word
 
-- `--old-cluster-is-stopped`, for [nodes that reach none](../open-bugs/a-false-last-resort.md) of the plan's stores and witnesses.
+- `--old-cluster-is-stopped`, for [nodes that reach none](../limits/a-false-last-resort.md) of the plan's stores and witnesses.
 - `--nothing-else-survives`, and `--give-up-plan` with it.
 - Stores that only 9b92fcfe has used have no list, and no note of its abandonments. `plan` then goes by how many stores `shared.toml` names. So it does for a new store that the nodes have yet to list.
 - A clone of a store's whole file system has its ID.

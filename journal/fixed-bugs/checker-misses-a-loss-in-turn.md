@@ -15,7 +15,7 @@
 | 70051554 | 153 | n1, n2 | n2 | n1 |
 
 The first holder lost the entry before anybody had applied it, so the checker took it for current again, and allowed a second fault. The other holder then applied the entry, and lost it too.
-No voter had it any more, and [the shard was right to refuse](../open-bugs/all-holders-lose-an-entry.md).
+No voter had it any more, and [the shard was right to refuse](../limits/all-holders-lose-an-entry.md).
 
 The checker knew of such a loss in turn, but only if nobody had applied the entry. It now also counts a holder that synced the entry, was struck, and has not caught up since.
 The excuse still needs that no voter's disk could seal, and that a replica reports the loss. With this change alone, all five seeds pass at 9b92fcfe.

@@ -18,7 +18,7 @@ Each store numbers those files by itself, and the one that stayed up has got fur
 The node still writes nothing of its own to such a store, and its rounds fail. But it now looks in the other stores (then `crates/server/archive/src/mirrors/marks.rs`), as a new start would. If one that is believed has lost none of its marks, it copies them
 and goes on. It exits only if all of those have answered and none has them. Readers and the comparison of the stores already let one store answer for another in this way.
 
-The other store may have been down while the lost marks were written. That is [a mark in one store](../open-bugs/mark-in-one-store.md) on a reverted machine, which remains open.
+The other store may have been down while the lost marks were written. That is [a mark in one store](../limits/mark-in-one-store.md) on a reverted machine, which remains open.
 
 ## Review
 

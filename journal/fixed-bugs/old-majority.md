@@ -9,7 +9,7 @@
   of 24 bytes to a file in `/dev/shm`, which stays until the next reboot. We have not measured the latency that this adds. A cluster waits for its archive at its first start, and after a majority of a shard's machines have rebooted. After a
   restart without a reboot it waits one second. A shard with `archive_mismatch` no longer serves. The storage format is 13.
 
-What marks cannot see is in [the last second](last-second.md), [forks](vouched-twin.md) and [a restore that includes the archive](../open-bugs/everything-goes-back.md).
+What marks cannot see is in [the last second](last-second.md), [forks](vouched-twin.md) and [a restore that includes the archive](../limits/everything-goes-back.md).
 
 ## How it showed
 

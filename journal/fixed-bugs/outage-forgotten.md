@@ -30,7 +30,7 @@ A store that does not answer in time cannot be told from one that is down, so so
 **Recording that the shortcut is in use does not help.** The aim would be to demand `--accept-loss` of a vouch. But no store takes the record in an outage, and a voter that goes back to T forgets it with the payment.
 The first round after the outage needs no such record, since it marks the payments themselves.
 
-**Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut. But the model has no case in which [the stores swap](../open-bugs/mark-in-one-store.md) as every voter forgets.
+**Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut. But the model has no case in which [the stores swap](../limits/mark-in-one-store.md) as every voter forgets.
 
 ## Review
 

@@ -19,4 +19,4 @@ A witness answered "cannot tell" if any of its stores failed. The node counted n
 
 We first denied a node whose probe was missed in one store and seen in none. `the_last_original_is_replaced_only_once_…` then never archived: one store had been missed before the move, and afterwards no witness could tell. So a denial still takes every store.
 
-A node that has never been denied still writes if no witness can read any store, since that is how witnesses look after a move of the archive. [The open entry](../open-bugs/clones-of-every-store.md) has that case.
+A node that has never been denied still writes if no witness can read any store, since that is how witnesses look after a move of the archive. [The open entry](../limits/clones-of-every-store.md) has that case.

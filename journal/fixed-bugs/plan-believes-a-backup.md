@@ -22,4 +22,4 @@ The holes begin with the epoch. We thought of beginning them at the noticing sha
 
 ## What it cannot do
 
-If nothing was archived since the backup, [no shard can notice](../open-bugs/everything-goes-back.md), and the operator must create the file. If both histories have accepted payments in one shard, a restore keeps only one of them, and reports the rest as `maybe_lost`.
+If nothing was archived since the backup, [no shard can notice](../limits/everything-goes-back.md), and the operator must create the file. If both histories have accepted payments in one shard, a restore keeps only one of them, and reports the rest as `maybe_lost`.

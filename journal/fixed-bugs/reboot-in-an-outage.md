@@ -12,7 +12,7 @@ The rest of this entry describes clusters without witnesses, which 064f1c65 was 
 
 ## How it showed
 
-The independent checker cut the power of all nodes while both stores were down. Nothing was served for the 28 s until the archive returned. With one store left, the cluster came back at once, which was [unsafe too](../open-bugs/mark-in-one-store.md).
+The independent checker cut the power of all nodes while both stores were down. Nothing was served for the 28 s until the archive returned. With one store left, the cluster came back at once, which was [unsafe too](../limits/mark-in-one-store.md).
 That breaks two promises together: that a restart of everything recovers, and that payments go on while the archive is down.
 
 ## Why serving would be unsafe

@@ -8,7 +8,7 @@ The rest of this entry describes clusters without witnesses, which 064f1c65 was 
 - **Outcome then:** Shown impossible.
 - **Test then:** `a_shard_goes_on_with_one_store_after_a_power_cut`, which is expected to fail, and which shows that the wait ends by itself. `a_cluster_that_has_rebooted_goes_on_once_a_lost_store_is_replaced` shows the way out on real nodes.
   `a_shard_goes_on_with_one_store_through_reboots_in_turn_and_a_crash_of_all_its_processes` shows what does not wait.
-- **Cost:** It is the price of [a fix for a double spend](../open-bugs/mark-in-one-store.md).
+- **Cost:** It is the price of [a fix for a double spend](../limits/mark-in-one-store.md).
 - **What was open:** If a majority of a shard's machines reboot while any store of the archive is down, the shard serves nothing until every store is back, and raises `rejoin_stalled`. If the store is lost for good, [replace it](../../docs/deployment.md#the-archive). No answer is false.
 
 ## Why serving would be unsafe

@@ -14,4 +14,4 @@ The plan chose the expiry at which the new epoch takes over by the files' names 
 
 ## The fix
 
-It lists them all, and goes back to the first that is absent. It then reads the files just below that expiry, and lowers it while no store has them sound. A damaged file below sound ones stays [as it was before the restore](../open-bugs/damage-between-reads.md): to find it would mean reading the IDs of the ledger's whole life while payments are stopped.
+It lists them all, and goes back to the first that is absent. It then reads the files just below that expiry, and lowers it while no store has them sound. A damaged file below sound ones stays [as it was before the restore](../limits/damage-between-reads.md): to find it would mean reading the IDs of the ledger's whole life while payments are stopped.

@@ -27,7 +27,7 @@ Nor did we simply demand a file of every member: a node that joins and dies befo
 A folder may also lose just its newest files, or be put back from an earlier copy. So the register says how far each folder has got, as of a second ago and of every upload. Starts, rejoins and the comparison check that. Rounds do not, since each would pay for it.
 
 The rule does not notice marks that are lost without a trace: [those of the last second alone](last-marks-lost-everywhere.md), from every store. If the register goes back together with the marks and the disks,
-only a shard's own segments are left to show it, as when [everything goes back](../open-bugs/everything-goes-back.md).
+only a shard's own segments are left to show it, as when [everything goes back](../limits/everything-goes-back.md).
 
 ## Changed tests
 

@@ -15,7 +15,7 @@ If the folder still has those marks, the process adds them to its own. If not, i
 
 The first proposal was to look only when the previous file is gone, and then to delete the new one. That is cheaper, but misses a folder that has lost only its newest files.
 
-The register is the only witness. If it is lost or lowered too, as by a write that was under way in the snapshot, this is a case in which [everything goes back](../open-bugs/everything-goes-back.md).
+The register is the only witness. If it is lost or lowered too, as by a write that was under way in the snapshot, this is a case in which [everything goes back](../limits/everything-goes-back.md).
 
 ## Changed tests
 

@@ -7,7 +7,7 @@
   since `expired` and the feed's watermark rest on it. No format has changed.
 
 This fixes every answer that is given while every store makes its rounds promptly. What is answered [while the archive is out or slow](outage-forgotten.md) can still be forgotten, and so can an answer whose mark is
-[in one store only](../open-bugs/mark-in-one-store.md), if that store is then down.
+[in one store only](../limits/mark-in-one-store.md), if that store is then down.
 
 ## The cause
 
@@ -57,7 +57,7 @@ The model's ignored test `marks_first_holds_in_wider_searches` has not been run.
 ## Review
 
 An independent reviewer read the change, and found that this entry claimed too much: every answer "while a store works". The cases that it left out now have tests that are expected to fail, under
-[a slow archive](outage-forgotten.md) and [a mark in one store](../open-bugs/mark-in-one-store.md). Nothing showed an operator that a slow archive had opened the shortcut. Each lane now logs a warning, once a minute.
+[a slow archive](outage-forgotten.md) and [a mark in one store](../limits/mark-in-one-store.md). Nothing showed an operator that a slow archive had opened the shortcut. Each lane now logs a warning, once a minute.
 
 The reviewer found no fault in reading a removed node's marks only until a round has covered the removal. A fork from before the removal reads the folder of the leader that made that round, or has to make a round for a change of its own first.
 

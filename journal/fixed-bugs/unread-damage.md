@@ -1,6 +1,6 @@
 # Damaged rows that nobody read stayed damaged for long
 
-- **Outcome:** Fixed. [Damage to every store between two reads](../open-bugs/damage-between-reads.md) cannot be.
+- **Outcome:** Fixed. [Damage to every store between two reads](../limits/damage-between-reads.md) cannot be.
 - **Test:** Those in `tests/archive/scrub.rs` of `tollgate-archive`, above all `each_file_is_read_within_the_limit_whatever_the_size_and_however_often_nodes_restart`.
   The cluster test `an_alarm_lasts_while_files_are_overdue_to_be_read_back`.
 - **Cost:** A large archive is read three times in 30 days from each store. A small one is read at five files or 1 MiB a second by each node that leads shards. The archive has a small file for each stream in `scrubs/`, which is

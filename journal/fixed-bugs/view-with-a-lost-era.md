@@ -20,7 +20,7 @@ An independent reviewer accepted a loss, issued a token, and put the directory's
 
 ## The cause
 
-[A later era prevails](../fixed-bugs/view-with-a-lost-move.md), so the validator dismissed the directory's view as one that the operator had given up. A directory that has gone back normally begins another era, but [the marks had gone back too](../open-bugs/everything-goes-back.md).
+[A later era prevails](../fixed-bugs/view-with-a-lost-move.md), so the validator dismissed the directory's view as one that the operator had given up. A directory that has gone back normally begins another era, but [the marks had gone back too](../limits/everything-goes-back.md).
 
 ## The fix
 

@@ -36,5 +36,5 @@ An independent reviewer read the rules for a move, a split, a node that lags or 
 They found two lasting stalls, reproduced both, and both are fixed: [a node that cannot take a peer's view had no address for the directory](other-history-has-no-address.md), and
 [nodes did not return after a mistaken `--accept-loss`](two-directories-in-one-era.md). That command at former members does take over all views until the operator chooses the true ones.
 
-By reading, a directory that goes back to before an era and begins none, which needs [an archive that has gone back too](../open-bugs/everything-goes-back.md), serves no node that knows of that era. That has since been [reproduced](view-with-a-lost-era.md).
+By reading, a directory that goes back to before an era and begins none, which needs [an archive that has gone back too](../limits/everything-goes-back.md), serves no node that knows of that era. That has since been [reproduced](view-with-a-lost-era.md).
 `a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked` has only lost its marker.

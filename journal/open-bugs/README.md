@@ -1,28 +1,23 @@
 # Open bugs
 
-- [A cluster that is falsely stated to be destroyed serves beside its successor](a-false-last-resort.md)
 - [A client can delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [An abandonment needs further steps](abandoning-needs-more-steps.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
-- [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
 - [A step of the wall clock makes a node refuse statuses for a moment](clock-step-refuses-statuses.md)
 - [Clones of every store pass for the archive, if the witnesses use them too](clones-of-every-store.md)
+- [After `restore --cover`, a copy that never saw a covered payment can repeat it](cover-forgets-a-reference.md)
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
-- [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
-- [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [In a restored cluster, a follower needs the archive for its first start](follower-needs-the-archive-to-begin.md)
 - [A snapshot can replace a replica that saw a lost history only for a moment](fork-during-an-absence.md)
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
-- [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
-- [Without the archive, a process can be misled about a removal by all whom it asks](removal-known-to-nobody-in-reach.md)
 - [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)

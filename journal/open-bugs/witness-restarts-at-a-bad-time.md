@@ -17,6 +17,6 @@ But the note goes back with the machine. We played the rule in the simulator, in
 | is a new start, as today | The shard waits. |
 | goes on as the noted start | Two histories: "x" was acked, and "y" is committed in its place. |
 
-So the note turns "an old disk" into [a revert with memory](mark-in-one-store.md), which the fault model does not withstand. Nothing on the machine tells the two apart. An [earlier design](../fixed-bugs/restart-beside-a-reverted-machine.md) had such a note for replicas, and failed in the same way.
+So the note turns "an old disk" into [a revert with memory](../limits/mark-in-one-store.md), which the fault model does not withstand. Nothing on the machine tells the two apart. An [earlier design](../fixed-bugs/restart-beside-a-reverted-machine.md) had such a note for replicas, and failed in the same way.
 
 A cure needs a counter that no snapshot takes back, raised before each reply. A store has one, but is not to be on the path of a payment.

@@ -15,7 +15,7 @@ These are the assumptions and limits of 657d967a. They still describe a cluster 
 - A machine may be reverted or cloned together with its memory, as when a snapshot of a running virtual machine is resumed. That too counts as one old disk in each
   of its shards. The process does not rejoin, so a shard may stop until an operator acts, but no answer about a payment or a coin is wrong. If several machines of a shard are reverted together, the marks stop it, [unless the archive is out](../fixed-bugs/outage-forgotten.md). Pausing and live migration are safe, and so is booting from a snapshot of the disk alone.
 - Damage to a disk is random, so checksums detect it. Clients cannot steer them: what a client chose is masked in the log, and hashed with a secret key elsewhere.
-- The archive is [never restored together with the disks](../open-bugs/everything-goes-back.md), and one of its stores keeps each file.
+- The archive is [never restored together with the disks](../limits/everything-goes-back.md), and one of its stores keeps each file.
 - Clients may be hostile, with or without a token. But whoever holds a node's key or an admin's token is trusted.
 - Clocks may be wrong and may jump. Of the six promises, only the 10 s of promise 3 depends on a clock, or on
   how fast the machines are. Wrong clocks can make payments [expire early or late](#known-limits), but `expired` is true even then.
@@ -42,13 +42,13 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 
 | promise | broken when |
 | --- | --- |
-| 1, 2, 4 and 6, and final answers | A majority of a shard's disks go back in time, and the archive cannot show it: [it was out or slow](../fixed-bugs/outage-forgotten.md) (even if [one process restarts](../fixed-bugs/restart-beside-a-reverted-machine.md)), the machines are reverted with their memory while the only store with [the mark is down](../open-bugs/mark-in-one-store.md) or [into an outage](../fixed-bugs/reverted-into-an-outage.md), [it goes back too](../open-bugs/everything-goes-back.md), or every store loses [the last marks](../fixed-bugs/last-marks-lost-everywhere.md). Or [every disk with a payment goes back](../open-bugs/all-holders-lose-an-entry.md) before it is archived. Or a second accepted loss, with no marks left and a directory that does not know of the first, [brings back a payment that the first gave up](../fixed-bugs/given-up-payment-leaves-no-trace.md). Or marks are lost twice, the second loss leaves their register as the first did, and a machine is [reverted to the time of the first](../fixed-bugs/vouch-outlives-its-loss.md). |
+| 1, 2, 4 and 6, and final answers | A majority of a shard's disks go back in time, and the archive cannot show it: [it was out or slow](../fixed-bugs/outage-forgotten.md) (even if [one process restarts](../fixed-bugs/restart-beside-a-reverted-machine.md)), the machines are reverted with their memory while the only store with [the mark is down](../limits/mark-in-one-store.md) or [into an outage](../fixed-bugs/reverted-into-an-outage.md), [it goes back too](../limits/everything-goes-back.md), or every store loses [the last marks](../fixed-bugs/last-marks-lost-everywhere.md). Or [every disk with a payment goes back](../limits/all-holders-lose-an-entry.md) before it is archived. Or a second accepted loss, with no marks left and a directory that does not know of the first, [brings back a payment that the first gave up](../fixed-bugs/given-up-payment-leaves-no-trace.md). Or marks are lost twice, the second loss leaves their register as the first did, and a machine is [reverted to the time of the first](../fixed-bugs/vouch-outlives-its-loss.md). |
 | 1 and 2, after an accepted loss | A replay [misjudges the last payments of the surviving log](../fixed-bugs/replay-undoes-acked-payments.md). |
 | 3, and a valid spend within 10 s | [Machines, links or the archive are slow](#claims-that-outlast-10-s), or a shard waits for a snapshot, for the archive or for a replay. |
 | 4: a status is given | A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../fixed-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
 | 5: other shards go on | A stalled shard [fills the others' disks](../fixed-bugs/stalled-shard-stops-horizons.md). |
 | Payments go on while the archive is down | A shard [lacks a voter](../fixed-bugs/voter-and-store-down.md), [one voter](../fixed-bugs/one-reboot-in-an-outage.md) or [a majority](../fixed-bugs/reboot-in-an-outage.md) has rebooted (a majority needs [every store](../fixed-bugs/reboot-with-a-store-down.md)), two have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md), or an election has [overwritten an entry](../fixed-bugs/overwritten-in-an-outage.md), even if [only one store is down](../fixed-bugs/overwritten-with-a-store-down.md). |
-| Every accepted payment is kept | Every store [loses a file between two reads](../open-bugs/damage-between-reads.md), or the whole panel [mounts copies](../fixed-bugs/complete-copies.md) that are then thrown away. |
+| Every accepted payment is kept | Every store [loses a file between two reads](../limits/damage-between-reads.md), or the whole panel [mounts copies](../fixed-bugs/complete-copies.md) that are then thrown away. |
 | The audit balances | An accepted loss [keeps a payment without its parent](../fixed-bugs/restore-creates-money.md). |
 | 3: all or nothing, and the audit balances | An accepted loss takes a payment from its home, and [its inputs stay spent on other shards](../fixed-bugs/partial-loss-destroys-money.md). |
 | Recovery needs no operator | A replica restarts while a partner [is down](../fixed-bugs/restart-stall.md) or [has lost its disk](../fixed-bugs/empty-disk-and-restart.md). Two histories have met, after [a false vouch](../fixed-bugs/unreleased-fork-needs-an-operator.md), [a revived shard](../fixed-bugs/restart-does-not-end-a-fork.md) or [a vouched clone](../fixed-bugs/twins-with-a-store-each.md). [Both twins exit.](../fixed-bugs/both-twins-exit-after-a-cut.md) The stores are remounted while [a node of the panel is dead](../open-bugs/dead-panel-nodes.md). A replay meets [a split that was lost](../fixed-bugs/applied-split-stops-the-replay.md). A restore [keeps newer nodes](../fixed-bugs/restore-beside-newer-nodes.md). |
@@ -104,8 +104,8 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 - **Old disks are noticed only as far as the marks go.** If a majority of a shard's replicas come back on old disks, or former members
   do, or an old disk is vouched for, the archive's [marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer waits until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
   The mark then follows as soon as it can. Until it has, [two voters that forget the entry](../fixed-bugs/outage-forgotten.md) can lose it unnoticed, if they are vouched for or the third forgets it too. So can disks that go back together with the archive, which
-  [no protocol can notice](../open-bugs/everything-goes-back.md).
-  While just one store is down, the mark is [only in the other](../open-bugs/mark-in-one-store.md). Machines that are reverted with their memory can then lose the entry unnoticed, if they resume when only the store without the mark answers.
+  [no protocol can notice](../limits/everything-goes-back.md).
+  While just one store is down, the mark is [only in the other](../limits/mark-in-one-store.md). Machines that are reverted with their memory can then lose the entry unnoticed, if they resume when only the store without the mark answers.
 - **A shard that lacks a voter needs every store of the archive, and one whose voter has [rebooted](../fixed-bugs/one-reboot-in-an-outage.md) needs any store,** as does one whose voters have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md). One whose election has [overwritten a follower's entry](../fixed-bugs/overwritten-in-an-outage.md) needs [every store](../fixed-bugs/overwritten-with-a-store-down.md). Until it has them, it [waits](../retired/replication-without-witnesses.md#holding-answers) as if it had no majority, says `archive_unavailable`, and raises an alarm.
   While no store answers, no replica is moved or repaired.
 - **After a reboot of a majority, a shard waits for [every store](../fixed-bugs/reboot-with-a-store-down.md) of the archive,** to read those marks.

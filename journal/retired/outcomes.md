@@ -35,7 +35,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](../open-bugs/claims-wait-for-a-snapshot.md)
 - [A payment that was given up can come back if the archive has no trace of that restore](../fixed-bugs/given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](../fixed-bugs/many-old-statuses-at-one-lane.md)
-- [Voters that forget together are not noticed if the only store with the mark is then down](../open-bugs/mark-in-one-store.md)
+- [Voters that forget together are not noticed if the only store with the mark is then down](../limits/mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](../fixed-bugs/new-shard-on-full-memory.md)
 - [A replay undid acked payments that every disk still had](../fixed-bugs/replay-undoes-acked-payments.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](../fixed-bugs/restore-beside-newer-nodes.md)
@@ -49,14 +49,14 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 ## Shown impossible
 
 - [After all clocks were ahead, payments expire at once](../open-bugs/all-clocks-ahead.md)
-- [A payment that all its holders have lost cannot be brought back](../open-bugs/all-holders-lose-an-entry.md)
+- [A payment that all its holders have lost cannot be brought back](../limits/all-holders-lose-an-entry.md)
 - [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](../fixed-bugs/answers-wait-for-the-archive.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](../fixed-bugs/complete-copies.md)
 - [A machine that is paused with its clock can call an old replica current](../fixed-bugs/current-with-a-stopped-clock.md)
-- [A file that every store damages or loses between two reads is lost](../open-bugs/damage-between-reads.md)
+- [A file that every store damages or loses between two reads is lost](../limits/damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](../open-bugs/dead-panel-nodes.md)
 - [One empty disk and one restart stall a shard, with every node running](../fixed-bugs/empty-disk-and-restart.md)
-- [Nothing notices if the archive goes back in time together with the disks](../open-bugs/everything-goes-back.md)
+- [Nothing notices if the archive goes back in time together with the disks](../limits/everything-goes-back.md)
 - [Nothing notices if every store loses the last second's marks](../fixed-bugs/last-marks-lost-everywhere.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](../fixed-bugs/one-reboot-in-an-outage.md)
 - [Voters that forget together are not noticed while the archive is out](../fixed-bugs/outage-forgotten.md)

@@ -96,7 +96,7 @@ mark in each group to each store of the archive, every second and before each se
 falls, and it outlives its replica, since former members may come back.
 
 A rejoining replica needs the marks only if it and the voters that are silent, or are rejoining too, could be a majority. So the restart of
-one node does not touch the archive. Otherwise it reads the marks of every member in [every store](../open-bugs/mark-in-one-store.md) (for the directory, in any), and
+one node does not touch the archive. Otherwise it reads the marks of every member in [every store](../limits/mark-in-one-store.md) (for the directory, in any), and
 applies these rules:
 
 1. It waits until its own log, or that of a voter that has answered, reaches the highest mark. That mark is also its fence.
@@ -314,5 +314,5 @@ One store that is down does not put the archive out, since a round in the other 
 is left out until it takes the regular marks promptly again, or a leader needs it.
 
 **What remains:** if two voters forget an entry that took the shortcut before its mark is written, and an operator vouches for them while the third is silent, [it is lost](../fixed-bugs/outage-forgotten.md). So it is if all three forget it.
-The same goes for an entry whose round [passed in only one store](../open-bugs/mark-in-one-store.md), if the machines are reverted with their memory and that store does not answer.
+The same goes for an entry whose round [passed in only one store](../limits/mark-in-one-store.md), if the machines are reverted with their memory and that store does not answer.
 And machines that are all reverted with their memory do not notice that while the archive is out, or [for a moment](../fixed-bugs/reverted-into-an-outage.md) if it hung or was slow at their snapshot and they show no sign of the revert.

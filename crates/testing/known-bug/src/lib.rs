@@ -4,7 +4,8 @@
 //! the bug's own symptom. So it turns red once the bug is gone, and also if it breaks for any other reason.
 //! `#[should_panic]` would do as much for one test, but it names no bug, so nothing could hold the manual to the tests.
 //!
-//! A bug is named by its entry in the journal: `"all-clocks-ahead"` means `journal/open-bugs/all-clocks-ahead.md`. Simulated runs and fault
+//! A bug is named by its entry in the journal: `"all-clocks-ahead"` means `journal/open-bugs/all-clocks-ahead.md`. So is a fault
+//! outside the fault model, whose entry is in `journal/limits`. Simulated runs and fault
 //! scenarios are marked in the Rust test that starts them. Python's tests have `known_bug`, in `tests/known_bug.py`.
 
 use std::any::Any;

@@ -27,6 +27,11 @@ fn open_bugs() -> BTreeSet<String> {
     entries("open-bugs", |_| true)
 }
 
+/// The faults that no fix can cover.
+fn limits() -> BTreeSet<String> {
+    entries("limits", |_| true)
+}
+
 /// The bugs that the tests at or below `path` are marked with.
 fn marked(path: &Path) -> BTreeSet<String> {
     if path.is_dir() && !path.ends_with("known-bug") && !path.ends_with("target") {
@@ -40,9 +45,9 @@ fn marked(path: &Path) -> BTreeSet<String> {
 }
 
 #[test]
-fn each_open_bug_has_a_test_that_is_expected_to_fail() {
+fn each_open_bug_and_limit_has_a_test_that_is_expected_to_fail() {
     let tests = ["crates", "sdk/python/tests"].map(project);
-    assert_eq!(BTreeSet::from_iter(tests.iter().flat_map(|it| marked(it))), open_bugs());
+    assert_eq!(BTreeSet::from_iter(tests.iter().flat_map(|it| marked(it))), &open_bugs() | &limits());
 }
 
 #[test]
@@ -50,6 +55,13 @@ fn the_readme_lists_exactly_the_open_bugs() {
     let readme = fs::read_to_string(project("README.md")).unwrap();
     let section = between(&readme, "\n## Known issues\n", "\n## ").pop_first().unwrap();
     assert_eq!(between(&section, "(journal/open-bugs/", ".md)"), open_bugs());
+}
+
+#[test]
+fn the_fault_model_lists_exactly_the_limits() {
+    let page = fs::read_to_string(project("docs/guarantees.md")).unwrap();
+    let section = between(&page, "\n### Outside the fault model\n", "\n## ").pop_first().unwrap();
+    assert_eq!(between(&section, "(../journal/limits/", ".md)"), limits());
 }
 
 #[test]
@@ -61,7 +73,7 @@ fn a_bug_is_filed_as_open_exactly_if_its_entry_says_so() {
 
 #[test]
 fn each_index_lists_every_entry() {
-    for folder in ["decisions", "open-bugs", "fixed-bugs", "retired"] {
+    for folder in ["decisions", "open-bugs", "limits", "fixed-bugs", "retired"] {
         let index = fs::read_to_string(project("journal").join(folder).join("README.md")).unwrap();
         assert_eq!(between(&index, "](", ".md)"), entries(folder, |_| true), "run scripts/index-journal");
     }

@@ -3,7 +3,7 @@
 - **Outcome:** Shown impossible if the whole file is lost.
 - **Test:** `rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** Damaged rows show only when they are read, which is at least every 30 days by default. If the other store loses that file before then, its payments cannot be read back.
+- **Outside the fault model:** Damaged rows show only when they are read, which is at least every 30 days by default. If the other store loses that file before then, its payments cannot be read back.
 
 ## Why no fix is possible
 

@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed. What remains is shown impossible.
 - **Test:** `an_old_disk_beside_a_reverted_witness_is_noticed_though_the_other_holders_are_silent`, in the simulator, which is expected to fail. The sections below describe clusters without witnesses, where a store had the place of the witness.
 - **Cost:** After a majority of its machines have rebooted, a shard [waits for every store](../fixed-bugs/reboot-with-a-store-down.md), where any one used to do. No format has changed.
-- **Still open:** One holder of a payment forgets it, one holder of its mark is reverted with its memory, and the other holders of both are silent. No running node that has heard from that witness since its snapshot reaches it in time. The payment's coins can then be spent again.
+- **Outside the fault model:** One holder of a payment forgets it, one holder of its mark is reverted with its memory, and the other holders of both are silent. No running node that has heard from that witness since its snapshot reaches it in time. The payment's coins can then be spent again.
 
 ## What remains with witnesses
 

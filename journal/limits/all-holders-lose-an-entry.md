@@ -3,7 +3,7 @@
 - **Outcome:** Shown impossible.
 - **Test:** `a_word_that_all_its_holders_have_lost_comes_back`, which is expected to fail. `nodes_that_are_all_on_their_backups_refuse_and_fail_the_audit` shows that the loss is noticed.
 - **Cost:** None.
-- **Still open:** Every disk that held an acked payment loses it before it is archived. The shard refuses until a restore, which reports the loss.
+- **Outside the fault model:** Every disk that held an acked payment loses it before it is archived. The shard refuses until a restore, which reports the loss.
 
 ## Why no fix is possible
 

@@ -3,7 +3,7 @@
 - **Outcome:** Shown impossible only if every node goes back.
 - **Test:** `a_restore_of_every_disk_is_noticed`, in the simulator, which is expected to fail.
 - **Cost:** None.
-- **Still open:** The replicas of a shard, two of its witnesses and the archive all go back to one moment, or to within the last second if the archive does not. Coins can then be spent again.
+- **Outside the fault model:** The replicas of a shard, two of its witnesses and the archive all go back to one moment, or to within the last second if the archive does not. Coins can then be spent again.
 
 ## Why no fix is possible
 
