@@ -8,8 +8,6 @@
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
 - [A step of the wall clock makes a node refuse statuses for a moment](clock-step-refuses-statuses.md)
-- [Clones of every store pass for the archive, if the witnesses use them too](clones-of-every-store.md)
-- [After `restore --cover`, a copy that never saw a covered payment can repeat it](cover-forgets-a-reference.md)
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)

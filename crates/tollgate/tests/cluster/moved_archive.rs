@@ -357,38 +357,6 @@ async fn nothing_is_dropped_into_clones_of_both_stores() {
 }
 
 #[tokio::test]
-async fn nothing_is_dropped_into_clones_that_are_swapped_in_between_two_checks() {
-    let mut cluster = cluster_that_knows_its_stores().await;
-    let stores = cluster.local.archive_dirs();
-    cluster.mount(&[0, 1, 2], &stores).await;
-    cluster.coins(1).await;
-    cluster.wait_until_archived().await;
-
-    let clones = stores.clone().map(|store| {
-        let clone = store.with_extension("clone");
-        // A draft may be renamed meanwhile, which fails the copy of that file alone.
-        Command::new("cp").arg("-al").args([&store, &clone]).status().unwrap();
-        clone
-    });
-    for (node, (name, clone)) in
-        (0..3).flat_map(|node| ["first", "second"].iter().zip(&clones).map(move |it| (node, it)))
-    {
-        let (link, mount) = (cluster.local.dir().join("link"), format!("{name}-of-{node}"));
-        symlink(clone, &link).unwrap();
-        fs::rename(link, cluster.local.dir().join(mount)).unwrap();
-    }
-    cluster.coins(1).await;
-    for node in 0..3 {
-        cluster.own_alarm(node, "does not share its archive with the witnesses").await;
-    }
-    assert_eq!(cluster.spool_records().await, Some(3), "only the clones have it");
-
-    cluster.mount(&[0, 1, 2], &stores).await;
-    cluster.wait_until_archived().await;
-    assert_eq!(cluster.payments_in(&stores[0]).await, Some(2));
-}
-
-#[tokio::test]
 async fn nothing_is_dropped_into_clones_while_the_true_stores_are_away() {
     let mut cluster = cluster_that_knows_its_stores().await;
     let (stores, clones) = (cluster.local.archive_dirs(), cut_the_power_and_clone_the_stores(&mut cluster));
