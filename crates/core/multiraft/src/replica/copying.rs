@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, IdRange, Now, ReplicaId};
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
 use crate::StateMachine;
-use crate::disk::{CheckpointHeader, Cursor, Disk, LogWrite, Piece};
+use crate::disk::{CheckpointHeader, Cursor, Disk, LogWrite};
 use crate::io::{DiskRoom, Draws, HostParts, LogWriter};
 use crate::log::RaftLog;
 use crate::message::Payload;
@@ -19,6 +19,10 @@ use crate::state::AppliedState;
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn fetcher(&self) -> &Fetcher<M, D> {
         &self.fetcher
+    }
+
+    pub fn fetcher_mut(&mut self) -> &mut Fetcher<M, D> {
+        &mut self.fetcher
     }
 
     pub fn is_capturing(&self) -> bool {
@@ -162,25 +166,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         false
     }
 
-    pub fn take_piece(
-        &mut self,
-        now: Now,
-        room: &mut DiskRoom,
-        asked: (ReplicaId, u64, Cursor),
-        read: Option<(Piece, Option<Cursor>)>,
-    ) {
-        self.fetcher.take_piece(now, room, asked, read);
-    }
-
     pub fn ask_for_first_piece(&mut self, io: &mut HostParts, sender: ReplicaId, header: &CheckpointHeader) {
         let index = header.position.index;
         if self.needs(header) && self.fetcher.begin_trial(io.now, sender, index) {
             self.send(io, sender, Payload::Fetch { index, cursor: Cursor::State(0) });
         }
-    }
-
-    pub fn yield_fetch(&mut self) {
-        self.fetcher.give_way();
     }
 
     /// Installs a complete snapshot, if it is still needed.

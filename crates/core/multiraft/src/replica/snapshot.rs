@@ -290,12 +290,12 @@ impl<M: StateMachine, D: Disk> Fetcher<M, D> {
         }
     }
 
-    pub(super) fn give_way(&mut self) {
+    pub fn give_way(&mut self) {
         self.was_displaced |= self.is_urgent();
         self.abandon();
     }
 
-    pub(super) fn take_piece(
+    pub fn take_piece(
         &mut self,
         now: Now,
         room: &mut DiskRoom,
