@@ -64,6 +64,7 @@
 - [Holding answers until every voter or the archive knows](held-answers.md)
 - [The history store](history-store.md)
 - [The horizon](horizon.md)
+- [The parts that a host's replicas share, and those of a lane](host-parts.md)
 - [Clients that mean harm](hostile-clients.md)
 - [Hot coins, chains and overload](hot-coins.md)
 - [Independent checks of the second version](independent-checks.md)
