@@ -1,7 +1,7 @@
 # Copies of a wallet do a thing once, by spending one coin
 
 - **Decision:** A refund, a request's payment and an invoice's receipt each spend an *anchor*, a coin that all copies choose alike.
-- **Status:** It stands.
+- **Status:** The anchors stand. [The index has replaced the feed, the trail and the ranks.](wallet-asks-the-index.md)
 - **Key figure:** Two tills took one coin twice for 10 of 40 invoices before, and for none of 40 after.
 - **What lost:** A lock by `Reserve`, and letting the earlier of two receipts win. We built neither.
 
@@ -24,7 +24,7 @@ The anchor of requests and receipts is the *head*, the coin of the lowest rank. 
 Every coin beyond a trail is younger than those in it, or inherits its rank from one of them. So an anchor stays the anchor until it is spent, and every coin that ranks below it was spent by a payment that the copy knows.
 Suppose that A and B are both accepted, and neither's copy knew of the other. Each spent its anchor, so neither anchor ranks below the other. Of two coins with one rank, the later descends from the payment that spent the earlier, which its copy would have known. So they are one coin, which A and B cannot both spend.
 
-A restore makes spent coins unspent, so the argument [does not reach across one](../open-bugs/restore-forgets-a-receipt.md). Requests and refunds therefore wait until every lost payment has expired, and `receive` says that it cannot know.
+A restore makes spent coins unspent, so the argument [does not reach across one](../fixed-bugs/restore-forgets-a-receipt.md). Requests and refunds therefore wait until every lost payment has expired, and `receive` says that it cannot know.
 
 We checked the rule on real processes, and not in a model: `copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_restore` runs random commands from five copies. `copies_do_nothing_twice_while_the_feed_comes_and_goes` does so against a ledger in memory, mostly without the feed.
 
@@ -36,7 +36,7 @@ We checked the rule on real processes, and not in a model: `copies_of_a_wallet_a
 
 ## What it costs
 
-- A request needs [one complete search](../open-bugs/wallet-needs-a-complete-search.md), and the feed again whenever another copy has spent the anchor. `receive` and `refund` always need one. `refund` used to ask the index, and the other two needed no search.
+- A request needs [one complete search](../open-bugs/wallet-needs-the-index.md), and the feed again whenever another copy has spent the anchor. `receive` and `refund` always need one. `refund` used to ask the index, and the other two needed no search.
 - If the key has just paid or been paid, they wait up to about a second for idle shards to log their time. In five sales in a row against `tollgate up`, on a very busy machine, `pay` took 196 to 585 ms where it had taken 95 to 306, and `receive` 445 to 686 ms where it had taken 170 to 346.
 - A payment may have one more input. Copies that pay requests or take invoices at once take turns.
 - A wallet of an earlier release reads the feed from the beginning, once. Its file now also keeps each of the key's payments that has a reference.

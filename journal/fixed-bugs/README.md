@@ -333,6 +333,7 @@
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](restore-beside-newer-nodes.md)
 - [`restore found` gave every new store a damaged `watermark`, although an old store had it sound](restore-copies-a-damaged-mark.md)
 - [A restore can leave more money than was minted](restore-creates-money.md)
+- [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)
 - [After a move of the archive, a restore read the abandoned stores](restore-from-abandoned-stores.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)

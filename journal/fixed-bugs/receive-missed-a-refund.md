@@ -3,7 +3,7 @@
 - **Found by:** an independent tester of the wallet's fixes (a model).
 - **Outcome:** Fixed.
 - **Test:** `nothing_is_received_while_another_programs_refund_may_be_out_of_sight`, `a_coin_that_cannot_be_received_yet_can_be_spent_and_is_received_later` and `a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another`.
-- **Cost:** Every `receive` [needs a search that reaches the present](../open-bugs/wallet-needs-a-complete-search.md), and so the `feed` scope and every shard. That takes back half of [an earlier fix](wallet-stopped-by-an-outage.md).
+- **Cost:** Every `receive` [needs a search that reaches the present](../open-bugs/wallet-needs-the-index.md), and so the `feed` scope and every shard. That takes back half of [an earlier fix](wallet-stopped-by-an-outage.md).
 
 ## The cause
 

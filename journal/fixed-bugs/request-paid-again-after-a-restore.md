@@ -1,7 +1,7 @@
 # After a restore, a copy of a wallet paid a request whose lost payment could still return
 
 - **Found by:** the developer of the wallet (a model). A second reader (a model) named the fix.
-- **Outcome:** Fixed. [Receipts are in part.](../open-bugs/restore-forgets-a-receipt.md)
+- **Outcome:** Fixed. [Receipts are in part.](../fixed-bugs/restore-forgets-a-receipt.md)
 - **Test:** `no_copy_pays_a_request_while_a_lost_payment_of_it_can_return`.
 - **Cost:** After a restore that may have lost payments, `wallet pay REQUEST` refuses [for as long as `refund` does](refund-repeated-after-a-restore.md). `pay ADDRESS AMOUNT` does not wait.
 

@@ -1,7 +1,7 @@
 # A wallet paid no request and took no invoice while any shard or the archive was down
 
 - **Found by:** an independent tester of the wallet's fixes (a model). It came with [the rule for doing a thing once](../decisions/once-in-the-wallet.md).
-- **Outcome:** Fixed for requests, in a wallet that [has searched once](../open-bugs/wallet-needs-a-complete-search.md).
+- **Outcome:** Fixed for requests, in a wallet that [has searched once](../open-bugs/wallet-needs-the-index.md).
 - **Test:** `one_copy_goes_on_without_the_feed_and_the_other_waits_for_it`, `copies_do_nothing_twice_while_the_feed_comes_and_goes` and `wallets_that_have_searched_once_go_on_without_the_feed`.
 - **Cost:** All receipts of a wallet are now rivals, so tills take turns, about one a second. Of 36 invoices that 12 tills took at once, 5 were told to repeat the command after 15 s, in one run on a busy machine. In an outage each command first waits 3 s for the feed.
 

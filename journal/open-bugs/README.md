@@ -18,7 +18,6 @@
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
-- [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
@@ -26,5 +25,5 @@
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
-- [Without the feed, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-a-complete-search.md)
+- [Without the index, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-the-index.md)
 - [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)

@@ -235,7 +235,7 @@ fn parse_owner(text: &str) -> Result<Payee> {
 }
 
 fn parse_moment(text: &str) -> Result<Moment> {
-    match (text, tollgate_index::read_time(text), humantime::parse_duration(text)) {
+    match (text, tollgate_client::index::read_time(text), humantime::parse_duration(text)) {
         ("now", ..) => Ok(Moment::Present),
         (_, None, Ok(span)) => Ok(Moment::Ago(span)),
         _ => parse_time(text).map(Moment::At),
@@ -245,7 +245,7 @@ fn parse_moment(text: &str) -> Result<Moment> {
 pub fn parse_time(text: &str) -> Result<u64> {
     let ago = if text == "now" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
     let past = ago.map(|ago| SystemTime::now().checked_sub(ago).map_or(0, unix_us));
-    tollgate_index::read_time(text).or(past).context(
+    tollgate_client::index::read_time(text).or(past).context(
         "a time names its offset, as 2030-01-31T09:00:00Z and 2030-01-31T11:00:00+02:00 do, \
          or is Unix microseconds, or a time ago such as 10min",
     )

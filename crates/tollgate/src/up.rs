@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::process::{Child, Command};
@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tollgate_local::{Addresses, LocalCluster, Spec};
 use tollgate_node::ArchiveLocation;
 
+const INDEX_WITHIN: Duration = Duration::from_secs(10);
 const DEFAULT_NODES: usize = 3;
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_DIR: &str = "tollgate-data";
@@ -118,7 +119,14 @@ async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     }
     cluster.start().await?;
     let _exporter = crate::export::start_beside(cluster)?;
-    let mut index = Some(crate::index::start_beside(cluster)?);
+    let (mut index, started) = (Some(crate::index::start_beside(cluster)?), Instant::now());
+    // A wallet looks only once for an index that it has not been told of.
+    while index.as_mut().is_some_and(|it| matches!(it.try_wait(), Ok(None)))
+        && tokio::net::TcpStream::connect(cluster.index_address()).await.is_err()
+        && started.elapsed() < INDEX_WITHIN
+    {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     join_info(cluster, args);
     while cluster.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -24,6 +24,7 @@ from tollgate import (
     Output,
     Payment,
     PaymentRequest,
+    Policy,
     Rejected,
     RequestError,
     SecretKey,
@@ -165,6 +166,20 @@ def test_a_refund_that_a_cover_may_have_paid_is_not_made_again(
     restore["covered_until_us"] = paid.timestamp_us
     with pytest.raises(ValueError, match="may be a refund"):
         index.refund(paid)
+
+
+def test_a_captured_hold_is_refunded_only_to_a_payee_that_is_named(cluster: Cluster, index: Index) -> None:
+    shop, buyer = SecretKey.generate(), SecretKey.generate()
+    hold = Policy.parse(f"any(all({shop.address},before(4000000000)),all({buyer.address},after(4000000000)))")
+    held = submit(cluster, Payment.transfer(cluster.mint(buyer, 45), [Output.to(hold.address, 45)]), buyer)
+    with cluster.client() as client:
+        capture = Payment.transfer(held.coins, [Output(shop.public, 45)])
+        client.submit(capture.sign(client.ledger, shop, policies=[hold]))
+    (paid,) = index.history(shop.address)
+    with pytest.raises(ValueError, match="came from a policy"):
+        index.refund(paid)
+    submit(cluster, index.refund(paid, to=buyer.address), shop)
+    assert index.balance(buyer.address) == 45
 
 
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:

@@ -7,8 +7,8 @@ use thiserror::Error;
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
 use crate::proof::{self, MARKER};
 use crate::{
-    InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId, Proof,
-    PublicKey, RejectReason, Rejection, SecretKey, Signature, Signer,
+    Condition, InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId,
+    Policy, Proof, PublicKey, RejectReason, Rejection, SecretKey, Signature, Signer,
 };
 
 /// The size of the largest valid submission.
@@ -86,6 +86,15 @@ impl SignedPayment {
     /// One for each signer, or none if it has bare signatures.
     pub fn proofs(&self) -> &[Proof] {
         &self.proofs
+    }
+
+    /// The owner of all its inputs, if that is one plain key. A refund may go there. Others may be able to spend a policy's
+    /// coins, as a shop can a hold's.
+    pub fn sole_payer(&self) -> Option<PublicKey> {
+        let payer = self.payment.inputs().next()?.owner;
+        let is_key = |policy: &Policy| matches!(policy.condition(), Condition::Signed(Signer::Ed25519(_)));
+        let is_policy = self.proofs.iter().map(Proof::policy).any(|it| it.owner() == payer && !is_key(it));
+        (!is_policy && self.payment.inputs().all(|it| it.owner == payer)).then_some(payer)
     }
 
     /// Checks the proofs' issuer and their P-256 signatures. The Ed25519 ones go to `defer`, so that they can join a batch.

@@ -130,6 +130,7 @@ impl dyn Service {
             holds_for_ms,
             is_for_every_owner,
             epoch: self.epoch(),
+            last_loss_us: self.last_loss_us(),
             last_lost_expiry: self.last_lost_expiry().0,
             covered_until: self.covered_until().map(|it| it.0),
         })

@@ -33,6 +33,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// No payment that a restore has lost had a later timestamp. `None` if the node cannot say yet.
+    fn last_loss_us(&self) -> Option<u64> {
+        None
+    }
+
     /// No payment that a restore has lost expires later.
     fn last_lost_expiry(&self) -> Expiry {
         Expiry(0)

@@ -35,6 +35,7 @@ mod lease;
 mod life;
 mod limits;
 mod lockers;
+mod losses;
 mod partners;
 mod peer_call;
 mod peer_handler;

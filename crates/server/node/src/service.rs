@@ -81,6 +81,10 @@ impl Service for PublicService {
         self.feed.epoch
     }
 
+    fn last_loss_us(&self) -> Option<u64> {
+        Some(crate::losses::last_loss_us(self.archiver.epochs()?.iter().filter_map(|it| it.opening.as_ref())))
+    }
+
     fn last_lost_expiry(&self) -> Expiry {
         // A payment that was still in doubt is in no hole, and may have been signed after all that are.
         match self.last_lost_expiry {

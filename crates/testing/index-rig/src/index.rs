@@ -37,7 +37,23 @@ impl IndexProcess {
     pub fn new(cluster: &LocalCluster, number: u16, databases: &[String], flags: &[&str]) -> Result<Self> {
         let address =
             SocketAddr::new(cluster.index_address().ip(), cluster.index_address().port() + 10 + number);
-        let (mut command, log) = (cluster.command(), cluster.dir().join(format!("index-{number}.log")));
+        Self::start_by(cluster.command(), cluster, address, databases, flags)
+    }
+
+    /// Starts one where the cluster's commands look for it. `command` names the program, and the cluster to it.
+    pub fn for_wallets(command: Command, cluster: &LocalCluster) -> Result<Self> {
+        let database = cluster.dir().join("wallets-index.sqlite").display().to_string();
+        Self::start_by(command, cluster, cluster.index_address(), &[database], &[])
+    }
+
+    fn start_by(
+        mut command: Command,
+        cluster: &LocalCluster,
+        address: SocketAddr,
+        databases: &[String],
+        flags: &[&str],
+    ) -> Result<Self> {
+        let log = cluster.dir().join(format!("index-{}.log", address.port()));
         command.args([
             "index",
             "--supervised",

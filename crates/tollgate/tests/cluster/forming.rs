@@ -80,7 +80,7 @@ async fn the_printed_settings_work_for_an_ipv6_host_and_a_folder_with_spaces() {
     let mut node = node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     eventually("the node", async || folder.join("ready").exists().then_some(())).await;
     let exports = Vec::from_iter(said.lines().filter(|line| line.contains("export "))).join("\n");
-    let script = format!("{exports}\n\"$0\" status\n\"$0\" wallet new\n\"$0\" wallet mint 5");
+    let script = format!("{exports}\n\"$0\" status\n\"$0\" wallet new\n\"$0\" wallet mint 5 --index none");
     let mut shell = std::process::Command::new("sh");
     shell.env_clear().current_dir(dir.path()).args(["-ec", &script, env!("CARGO_BIN_EXE_tollgate")]);
     let output = shell.output().unwrap();

@@ -18,6 +18,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 use tollgate_client::{Client, Endpoint};
+use tollgate_index_rig::IndexProcess;
 use tollgate_local::{Addresses, LocalCluster, Spec};
 use tollgate_node::released::Place;
 use tollgate_payment::{
@@ -99,12 +100,19 @@ impl Released {
     }
 
     fn command(&self, words: &str) -> Command {
+        let mut command = self.program();
+        command.args(words.split(' '));
+        command
+    }
+
+    fn program(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
-        command.current_dir(self.local.dir()).args(words.split(' ')).envs(self.local.spec().env.clone());
+        command.current_dir(self.local.dir()).envs(self.local.spec().env.clone());
         command
             .env("TOLLGATE_ENDPOINTS", self.local.endpoints().join(","))
             .env("TOLLGATE_CA", "admin/ca.pem");
         command.env("TOLLGATE_ADMIN_DIR", "admin").env("TOLLGATE_TOKEN_FILE", "admin/admin.token");
+        command.env("TOLLGATE_INDEX", "none");
         command
     }
 
@@ -300,6 +308,7 @@ async fn open_in_place(format: u16) {
     old.start_in_place().await;
     check_history(&old).await;
     check_tokens(&old);
+    check_wallets(&old);
     let last = spend_everything(&old);
     check_cursor(&old, "feed.cursor", "before-cursor.jsonl", &last).await;
     for node in old.local.nodes() {
@@ -393,6 +402,19 @@ fn check_tokens(old: &Released) {
         old.wallet("bob", &format!("lookup {} --token-file shop.token", then["asked"].as_str().unwrap()));
     assert!(says_all_of(&now, &then["answer"]), "{now} was {then}");
     assert!(old.refusal("wallet --wallet bob balance --token-file revoked.token").contains("revoked"));
+}
+
+/// With an index, the release's wallets keep their histories, and a backup finds what it has missed.
+fn check_wallets(old: &Released) {
+    let _index = IndexProcess::for_wallets(old.program(), &old.local).unwrap();
+    let ask = |name, words: &str| old.wallet(name, &format!("{words} --index {}", old.local.index_url()));
+    for name in ["alice", "alice-backup"] {
+        assert!(says_all_of(&ask(name, "balance"), &json!({ "balance": "1120", "complete": true })));
+    }
+    let history = ask("bob", "history")["history"].as_array().unwrap().clone();
+    assert!(history.len() == 16 && history.iter().all(|it| it["status"] == "accepted"), "{history:?}");
+    let again = format!("wallet --wallet bob receive {} 30", history[0]["coin"]["coin"].as_str().unwrap());
+    assert!(old.refusal(&again).contains("no new payment"));
 }
 
 /// Returns the payments that it has made, or has found to be accepted.

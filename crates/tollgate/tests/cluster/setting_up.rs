@@ -221,7 +221,7 @@ async fn up_keeps_its_data_grows_and_leaves_no_process_behind() {
     let up = UpProcess::start(dir, &format!("--port {port}"));
     assert_eq!(up.nodes.len(), 3 + 3);
     succeeds(dir, &format!("wallet {to} new"));
-    succeeds(dir, &format!("wallet {to} mint 100"));
+    succeeds(dir, &format!("wallet {to} mint 100 --index none"));
     assert!(up.end(Signal::INT).await);
     fails(dir, &format!("status {to}"), "cannot reach the cluster");
 
@@ -261,5 +261,5 @@ fn the_advice_of_up_outlasts_its_first_node() {
     assert_eq!(up.endpoints.split(',').count(), 3);
     kill_process(up.nodes[0], Signal::KILL).unwrap();
     succeeds(dir.path(), &format!("wallet --endpoints {} new", up.endpoints));
-    succeeds(dir.path(), &format!("wallet --endpoints {} mint 100", up.endpoints));
+    succeeds(dir.path(), &format!("wallet --endpoints {} mint 100 --index none", up.endpoints));
 }

@@ -10,6 +10,7 @@ use tollgate_admin::{Admin, Audit, ShardStatus};
 use tollgate_bench::{audit_when_quiet, endpoints_of, is_premature};
 use tollgate_chaos::Network;
 use tollgate_client::{Client, Endpoint, Error};
+use tollgate_index_rig::IndexProcess;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
     Amount, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
@@ -22,6 +23,7 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 pub static EXPIRY: LazyLock<Expiry> = LazyLock::new(|| Expiry::after(Duration::from_secs(55 * 60)));
 
 pub struct TestCluster {
+    pub index: Option<IndexProcess>,
     pub local: LocalCluster,
     /// It carries nothing unless the cluster is proxied.
     pub network: Network,
@@ -68,7 +70,13 @@ impl TestCluster {
         let client = |endpoint: &Endpoint| Client::new([endpoint.clone()]).unwrap().with_deadline(PATIENCE);
         let clients = endpoints.iter().map(client).collect();
         let (ledger, issuer) = (local.ledger().unwrap(), local.issuer().unwrap());
-        Self { local, network, endpoints, clients, ledger, issuer, alice: new_key() }
+        Self { index: None, local, network, endpoints, clients, ledger, issuer, alice: new_key() }
+    }
+
+    /// Starts the index that wallets ask.
+    pub fn with_index(mut self) -> Self {
+        self.index = Some(IndexProcess::for_wallets(self.local.command(), &self.local).unwrap());
+        self
     }
 
     /// Any number picks some node.

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tollgate_client::wallet::read_key;
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
-use tollgate_payment::{Address, Draft, SecretKey};
+use tollgate_payment::{Address, Draft, Policy, Proposal, SecretKey};
 
 use crate::commands::tollgate;
 use crate::support::TestCluster;
@@ -94,7 +94,7 @@ pub fn told(coin: &Value) -> String {
 
 #[tokio::test]
 async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [_refund, change] = shop.pay(&bob.address("address"), 1);
     shop.refuses(&format!("receive {change}"), "no new payment");
@@ -107,7 +107,7 @@ async fn a_shop_is_paid_neither_with_its_own_change_nor_twice_with_one_coin() {
 
 #[tokio::test]
 async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [bobs, _] = bob.pay(&shop.address("address --invoice bob-1"), 250);
     let [gift, _] = bob.pay(&shop.address("address"), 250);
@@ -126,7 +126,7 @@ async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = format!("pay {} 300", bob.address("address"));
     let full = File::options().write(true).open("/dev/full").unwrap();
@@ -143,7 +143,7 @@ async fn a_payment_that_could_not_be_shown_is_neither_lost_nor_made_again() {
 
 #[tokio::test]
 async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let shop = WalletCli::with_1000(&cluster, "shop");
     let mut mistyped = shop.address("address");
     mistyped.replace_range(20..21, if &mistyped[20..21] == "2" { "3" } else { "2" });
@@ -170,7 +170,7 @@ async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
 
 #[tokio::test]
 async fn an_invoice_is_taken_once_and_a_request_is_paid_once_and_only_on_its_ledger() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob, carol] = ["shop", "bob", "carol"].map(|name| WalletCli::with_1000(&cluster, name));
     let request = shop.address("address --invoice order-1 --due 250");
     bob.refuses(&format!("pay {request} 25"), "an amount of 250");
@@ -190,7 +190,7 @@ async fn an_invoice_is_taken_once_and_a_request_is_paid_once_and_only_on_its_led
 
 #[tokio::test]
 async fn no_backup_takes_an_invoice_again() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = |invoice| bob.pay(&shop.address(&format!("address --invoice {invoice}")), 100)[0].clone();
     let [first, second, spent] =
@@ -216,7 +216,7 @@ async fn no_backup_takes_an_invoice_again() {
 
 #[tokio::test]
 async fn a_backup_that_has_seen_an_invoices_coin_does_not_receive_it_without_the_invoice() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [coin, _] = bob.pay(&shop.address("address --invoice a"), 100);
     shop.run("balance");
@@ -227,7 +227,7 @@ async fn a_backup_that_has_seen_an_invoices_coin_does_not_receive_it_without_the
 
 #[tokio::test]
 async fn a_backup_does_not_receive_the_second_coin_of_an_invoices_payment() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let shop = WalletCli::with_1000(&cluster, "shop");
     let outputs = [100, 150].map(|amount| crate::support::to(&shop.key(), amount)).into();
     let sale = cluster.sign(&Draft { reference: "a".into(), ..Draft::mint(0, outputs) });
@@ -239,7 +239,7 @@ async fn a_backup_does_not_receive_the_second_coin_of_an_invoices_payment() {
 
 #[tokio::test]
 async fn an_invoice_with_an_empty_name_stops_no_later_payment() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [first, _] = bob.pay(&shop.address("address"), 100);
     shop.run(&format!("receive {first} --invoice= --deadline 90"));
@@ -249,7 +249,7 @@ async fn an_invoice_with_an_empty_name_stops_no_later_payment() {
 
 #[tokio::test]
 async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
     let token = issue(&cluster, &format!("shop --scope pay,feed --owner {}", shop.address("new")));
     let requests = ["a", "b"].map(|name| shop.address(&format!("address --invoice {name} {token}")));
@@ -268,7 +268,7 @@ async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
 
 #[tokio::test]
 async fn a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [backup, key_alone, spender] =
         [shop.copy("backup", ""), shop.copy("key-alone", "key"), shop.copy("spender", "key")];
@@ -292,7 +292,7 @@ async fn a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot() {
 /// The record is as 657d967a wrote it, when each invoice had a key of its own.
 #[tokio::test]
 async fn the_coins_of_invoice_keys_are_kept_received_and_spent() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
     shop.run("new");
     let folder = cluster.local.dir().join("shop");
@@ -314,20 +314,40 @@ async fn the_coins_of_invoice_keys_are_kept_received_and_spent() {
 }
 
 #[tokio::test]
-async fn a_wallet_that_has_never_searched_pays_a_request() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+async fn a_wallet_whose_token_lacks_the_feed_pays_a_request() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = format!(
         "pay {} {}",
         shop.address("address --invoice a --due 5"),
         issue(&cluster, "blind --scope pay")
     );
-    known_bug("wallet-needs-a-complete-search", "could not search the feed", || _ = bob.run(&pay));
+    known_bug("wallet-needs-the-index", "the wallet needs `tollgate index`", || _ = bob.run(&pay));
+}
+
+#[tokio::test]
+async fn a_captured_hold_is_refunded_only_to_a_payee_that_is_named() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let (shops, bobs) = (shop.address("address"), bob.address("address"));
+    let hold = format!("any(all({shops},before(4000000000)),all({bobs},after(4000000000)))");
+    let hold: Policy = hold.parse().unwrap();
+    let held = bob.run(&format!("pay {} 45", Address(hold.owner())))["coins"][0].clone();
+    let held = serde_json::from_value(held).unwrap();
+    let capture = Draft { outputs: vec![crate::support::to(&shop.key(), 45)], ..cluster.draft(&[held]) };
+    let mut capture = Proposal::new(cluster.ledger, capture.seal().unwrap(), vec![hold]);
+    capture.sign(&shop.key());
+    let capture = capture.finish().unwrap();
+    cluster.via(0).submit(&capture).await.unwrap();
+
+    shop.refuses(&format!("refund {}", capture.id()), "say with --to");
+    shop.run(&format!("refund {} --to {bobs}", capture.id()));
+    assert_eq!(bob.run("balance")["balance"], "1000");
 }
 
 #[tokio::test]
 async fn an_invoice_can_be_named_by_its_payers_key() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let name = bob.key().public();
     let sale = bob.run(&format!("pay {} 1000 --reference {name}", shop.address("address")));

@@ -317,10 +317,6 @@ impl Client {
         &self.shared.endpoints[position].0
     }
 
-    pub(crate) fn endpoints(&self) -> impl ExactSizeIterator<Item = Endpoint> {
-        self.shared.endpoints.iter().map(|(endpoint, _)| endpoint.clone())
-    }
-
     pub(crate) fn has_several_endpoints(&self) -> bool {
         self.shared.endpoints.len() > 1
     }

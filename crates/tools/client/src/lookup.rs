@@ -1,6 +1,6 @@
 //! Reading whole payments back from the ledger, however old they are.
 
-use tollgate_payment::{CoinId, Output, PaymentId, PaymentLookup, PublicKey, SignedPayment};
+use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
 use tollgate_proto::v1::{
     Access, AccessRequest, Cover, CoverRequest, LockerReply, LockerRequest, access::Level,
 };
@@ -58,25 +58,9 @@ impl Client {
         self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
     }
 
-    /// What restores have covered of this output of a payment that is lost for good.
-    pub(crate) async fn cover_of_lost(&self, id: PaymentId, output: Output) -> Result<Cover, Error> {
-        let (payment_id, owner) = (id.0.to_vec().into(), output.owner.0.to_vec().into());
-        self.ask_about_cover(&CoverRequest { payment_id, owner, amount: output.amount.get() }).await
-    }
-
     /// Whether a restore may have lost a refund of this accepted payment, and covered coins that came from that refund.
     pub async fn may_have_covered_refund(&self, id: PaymentId) -> Result<bool, Error> {
         Ok(self.cover_of_accepted(id).await?.may_predate_a_cover)
-    }
-
-    /// Whether the ledger had this accepted payment before a restore that has covered coins.
-    pub(crate) async fn predates_a_cover(&self, id: PaymentId) -> Result<bool, Error> {
-        Ok(self.cover_of_accepted(id).await?.predates_a_cover)
-    }
-
-    /// Whether this accepted payment may be older than a restore that may have lost what followed it.
-    pub(crate) async fn may_predate_a_loss(&self, id: PaymentId) -> Result<bool, Error> {
-        Ok(self.cover_of_accepted(id).await?.may_predate_a_loss)
     }
 
     async fn cover_of_accepted(&self, id: PaymentId) -> Result<Cover, Error> {

@@ -8,7 +8,6 @@ mod opening;
 mod present;
 mod reader;
 mod settings;
-mod times;
 mod webhooks;
 
 use std::collections::HashMap;
@@ -30,7 +29,6 @@ use tollgate_payment::LedgerId;
 pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
-pub use crate::times::read_time;
 use crate::webhooks::{Guard, copies::Copies};
 
 /// How often a task that has found no work looks again.

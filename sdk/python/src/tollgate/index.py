@@ -143,8 +143,9 @@ class Index:
     ) -> Payment:
         """The transfer that pays back `amount`, or else all that has yet to be refunded. Sign it and submit it.
 
-        It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
-        the payment. Two refunds that are made before either is accepted spend a common coin, so one is rejected.
+        It goes to `to`, or else to the payer, which must then be one plain key and no policy such as a hold.
+        Raises `ValueError` if the accepted refunds and this one would exceed the payment.
+        Two refunds that are made before either is accepted spend a common coin, so one is rejected.
         After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return,
         and `ValueError` if the payment is older than a cover, which earlier releases could make.
         """
@@ -152,8 +153,6 @@ class Index:
         is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
         if paid.change or not paid.received or is_moved:
             raise ValueError("that payment is not from others to this address")
-        if to is None and len(paid.counterparties) != 1:
-            raise ValueError("the payment has no single payer, so say `to` whom the refund goes")
         # The coins are read first, so a refund that is accepted after the count below has spent one of the anchors.
         coins = self.coins(paid.address)
         anchors = self._anchors(paid, coins)
@@ -175,7 +174,11 @@ class Index:
         amount = left if amount is None else amount
         if not 0 < amount <= left:
             raise ValueError(f"{max(left, 0)} of that payment is left to refund")
-        payee = Output.to(paid.counterparties[0] if to is None else to, amount)
+        if to is None and (to := self._get(paid.address, "payer", {"payment": paid.id})["payer"]) is None:
+            raise ValueError(
+                "the payment has no single payer, or came from a policy, so say `to` whom the refund goes"
+            )
+        payee = Output.to(to, amount)
         inputs = list(anchors)
         if (missing := amount - sum(coin.amount for coin in anchors)) > 0:
             inputs += choose_coins(set(coins) - anchors, missing)

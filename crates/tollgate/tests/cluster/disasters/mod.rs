@@ -95,7 +95,7 @@ async fn start(mut local: LocalCluster, issuer: &SecretKey, alice: &SecretKey) -
     let (endpoints, ledger) = (endpoints_of(&local).unwrap(), local.ledger().unwrap());
     let clients = vec![Client::new(endpoints.clone()).unwrap().with_deadline(PATIENCE)];
     let (issuer, alice) = (issuer.clone(), alice.clone());
-    TestCluster { local, network: Default::default(), endpoints, clients, ledger, issuer, alice }
+    TestCluster { index: None, local, network: Default::default(), endpoints, clients, ledger, issuer, alice }
 }
 
 /// Until each store has every payment so far.

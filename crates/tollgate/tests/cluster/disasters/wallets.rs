@@ -18,11 +18,24 @@ async fn stop_archiving(cluster: &mut TestCluster) {
     cluster.local.wait_until_ready().await.unwrap();
 }
 
+fn now() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+
+/// The witnesses' marks run a little ahead of the clock, and a restore goes by those.
+async fn after_the_loss(cluster: &TestCluster) -> u64 {
+    let access =
+        async || cluster.via(0).lasting_access(None, cluster.alice.public()).await.ok()?.last_loss_us;
+    let loss_us = eventually("the time of the loss", access).await;
+    eventually("a later time", async || Some(now()).filter(|it| *it > loss_us)).await
+}
+
 /// Restores the ledger from its archive, and moves the wallets to the new cluster's folder. The archive stays in the old one's.
 async fn lose_the_disk(old: &mut TestCluster, wallets: &[&str]) -> TestCluster {
+    old.index = None;
     old.local.node_mut(0).kill();
     let plan = Plan::make(old.local.dir(), "--retire");
-    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await.with_index();
     for name in wallets {
         fs::rename(old.local.dir().join(name), new.local.dir().join(name)).unwrap();
     }
@@ -31,7 +44,7 @@ async fn lose_the_disk(old: &mut TestCluster, wallets: &[&str]) -> TestCluster {
 
 #[tokio::test]
 async fn no_copy_makes_a_refund_again_while_a_lost_one_can_return() {
-    let mut old = TestCluster::start_as(spec(1)).await;
+    let mut old = TestCluster::start_as(spec(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
     let refund = format!("refund {}", &bob.pay(&shop.address("address"), 250)[0][..64]);
     shop.copy("backup", "");
@@ -56,7 +69,7 @@ async fn no_copy_makes_a_refund_again_while_a_lost_one_can_return() {
 
 #[tokio::test]
 async fn a_refund_that_is_lost_for_good_is_made_again() {
-    let mut old = TestCluster::start_as(spec(1)).await;
+    let mut old = TestCluster::start_as(spec(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
     let (address, soon) = (shop.address("new"), "--expire-after 20");
     bob.run("new");
@@ -80,10 +93,10 @@ async fn a_refund_that_is_lost_for_good_is_made_again() {
 
 #[tokio::test]
 async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
-    let mut old = TestCluster::start_as(spec(1)).await;
+    let mut old = TestCluster::start_as(spec(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
     let receive = format!("receive {} --invoice a", bob.pay(&shop.address("address --invoice a"), 250)[0]);
-    let request = shop.address("address --invoice b");
+    let (request, ordered) = (shop.address("address --invoice b"), now());
     shop.copy("backup", "");
     stop_archiving(&mut old).await;
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
@@ -92,17 +105,18 @@ async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
 
     let new = lose_the_disk(&mut old, &["backup", "bob"]).await;
     let [backup, bob] = ["backup", "bob"].map(|name| WalletCli { cluster: &new, name });
-    let receive = format!("{receive} --deadline 90");
+    let receive = format!("{receive} --deadline 90 --ordered-at {}", now());
     backup.refuses(&receive, "a restore may have lost a copy's record");
     backup.refuses(&receive, "has taken the coin before");
 
-    // An expiry beyond all that were lost shows that a payment is new.
     bob.run("balance --deadline 90");
-    let pay = |request: &str| told(&bob.run(&format!("pay {request} 100 --expire-after 1800"))["coins"][0]);
-    backup.run(&format!("receive {} --invoice c --deadline 90", pay(&backup.address("address --invoice c"))));
+    let pay = |request: &str| told(&bob.run(&format!("pay {request} 100"))["coins"][0]);
+    let again = format!("receive {} --invoice b --deadline 90", pay(&request));
+    backup.refuses(&again, "repeat the command with --ordered-at");
+    backup.refuses(&format!("{again} --ordered-at {}", ordered / 1_000_000), "a time is Unix microseconds");
+    backup.refuses(&format!("{again} --ordered-at {ordered}"), "a restore may have lost a copy's record");
 
-    let again = backup.command(&format!("receive {} --invoice b --deadline 90", pay(&request))).output();
-    tollgate_known_bug::known_bug("restore-forgets-a-receipt", "taken twice", || {
-        assert!(!again.unwrap().status.success(), "the invoice was taken twice");
-    });
+    let ordered = after_the_loss(&new).await;
+    let sale = pay(&backup.address("address --invoice c"));
+    backup.run(&format!("receive {sale} --invoice c --deadline 90 --ordered-at {ordered}"));
 }

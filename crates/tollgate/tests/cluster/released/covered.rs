@@ -60,7 +60,8 @@ async fn check_old_payments(ledger: &Released, index: &Index) -> i128 {
     let (sales, until_us) = (page["payments"].as_array().unwrap(), number(&page["covered_until_us"]));
     assert!(sales.len() == 2 && sales.iter().all(|it| number(&it["timestamp_us"]) <= until_us), "{page}");
     for sale in sales {
-        let refund = format!("wallet --wallet shop refund {}", sale["id"].as_str().unwrap());
+        let refund =
+            format!("wallet --wallet shop refund {} --index {}", sale["id"].as_str().unwrap(), index.url);
         let refusal = ledger.refusal(&refund);
         assert!(refusal.contains("covered"), "{refusal}");
     }

@@ -6,7 +6,6 @@ use serde_json::json;
 use tollgate_payment::{Draft, Input};
 
 use super::*;
-use crate::index::{index_on, sqlite};
 use crate::support::to;
 
 /// Runs the commands at the same time.
@@ -44,7 +43,7 @@ fn old_shop<'a>(payer: &WalletCli<'a>, takings: &[u64]) -> (WalletCli<'a>, Value
 
 #[tokio::test]
 async fn refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release_made_them() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let bob = WalletCli::with_1000(&cluster, "bob");
     let (shop, mut record) = old_shop(&bob, &[10, 45, 45, 45]);
     let sale = bob.run(&format!("pay {} 100", shop.address("address")))["id"].as_str().unwrap().to_owned();
@@ -76,7 +75,7 @@ async fn refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release
 
 #[tokio::test]
 async fn the_change_of_an_invoice_keys_coin_settles_no_invoice() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let bob = WalletCli::with_1000(&cluster, "bob");
     let (shop, _) = old_shop(&bob, &[900]);
     let copies = [shop.copy("backup", ""), shop.copy("key-alone", "key")];
@@ -84,15 +83,14 @@ async fn the_change_of_an_invoice_keys_coin_settles_no_invoice() {
     for copy in copies {
         copy.refuses(&format!("receive {change} --invoice 1001 --due 800"), "no new payment");
     }
-    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]);
-    let flags = format!("--deadline 90 --index {}", index.api.url);
+    let flags = "--deadline 90";
     shop.run(&format!("statement {flags}"));
     shop.refuses(&format!("wait --invoice 1001 --due 800 --timeout 0 {flags}"), "not paid");
 }
 
 #[tokio::test]
 async fn two_copies_that_refund_at_once_do_not_exceed_the_payment() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let sales = [250, 251].map(|amount| bob.pay(&shop.address("address"), amount)[0].clone());
     sales.iter().for_each(|sale| _ = shop.run(&format!("receive {sale}")));
@@ -108,7 +106,7 @@ async fn two_copies_that_refund_at_once_do_not_exceed_the_payment() {
 
 #[tokio::test]
 async fn no_copy_pays_a_request_again() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let pay = |invoice| format!("pay {}", shop.address(&format!("address --invoice {invoice} --due 25")));
     let backup = bob.copy("backup", "");
@@ -122,7 +120,7 @@ async fn no_copy_pays_a_request_again() {
 
 #[tokio::test]
 async fn two_tills_take_an_invoice_once_whichever_coins_they_are_shown() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let (till, main) = (shop.copy("till", ""), shop.address("address"));
     let paid = |address: &str, invoice| {
@@ -143,7 +141,7 @@ async fn two_tills_take_an_invoice_once_whichever_coins_they_are_shown() {
 
 #[tokio::test]
 async fn a_backup_that_cannot_search_takes_no_invoice() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let (backup, request) = (shop.copy("backup", ""), shop.address("address --invoice a"));
     let [first, second] = [(); 2].map(|()| format!("receive {} --invoice a", bob.pay(&request, 100)[0]));
@@ -154,7 +152,7 @@ async fn a_backup_that_cannot_search_takes_no_invoice() {
 
 #[tokio::test]
 async fn a_refunded_payment_settles_no_invoice() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
     shop.run("new");
     let [coin, _] = bob.pay(&shop.address("address --invoice a"), 250);
@@ -170,7 +168,7 @@ async fn a_refunded_payment_settles_no_invoice() {
 
 #[tokio::test]
 async fn an_invoice_that_is_paid_in_two_outputs_is_taken_once() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let shop = WalletCli::with_1000(&cluster, "shop");
     let outputs = vec![to(&shop.key(), 4), to(&shop.key(), 6)];
     let sale =
@@ -187,7 +185,7 @@ async fn an_invoice_that_is_paid_in_two_outputs_is_taken_once() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_receive_that_could_not_be_shown_succeeds_once_more_and_not_in_a_backup_too() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let own_key = Address(shop.key().for_invoice("b").public()).to_string();
     let receives = [
@@ -213,7 +211,7 @@ async fn a_receive_that_could_not_be_shown_succeeds_once_more_and_not_in_a_backu
 
 #[tokio::test]
 async fn a_complete_balance_is_one_that_the_key_had_though_a_copy_keeps_paying() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [till, bob] = ["till", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let (office, mut pay) =
         (till.copy("office", "key"), till.command(&format!("pay {} 1", bob.address("address"))));
@@ -232,7 +230,7 @@ async fn a_complete_balance_is_one_that_the_key_had_though_a_copy_keeps_paying()
 
 #[tokio::test]
 async fn a_payment_to_an_invoice_key_can_be_refunded_and_its_receipt_is_no_income() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let bob = WalletCli::with_1000(&cluster, "bob");
     let (shop, _) = old_shop(&bob, &[]);
     let [sale, _] = bob.pay(&Address(shop.key().for_invoice("a").public()).to_string(), 250);
@@ -247,7 +245,7 @@ async fn a_payment_to_an_invoice_key_can_be_refunded_and_its_receipt_is_no_incom
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_receive_that_was_shown_in_part_is_not_taken_back() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let receive = format!("receive {} --invoice a", bob.pay(&shop.address("address --invoice a"), 5)[0]);
 
@@ -266,7 +264,7 @@ async fn a_receive_that_was_shown_in_part_is_not_taken_back() {
 
 #[tokio::test]
 async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let shop = WalletCli::with_1000(&cluster, "shop");
     let sale = cluster
         .sign(&Draft { outputs: vec![to(&shop.key(), 5); 2], ..cluster.draft(&cluster.coins(1).await) });
@@ -280,8 +278,8 @@ async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
 }
 
 #[tokio::test]
-async fn wallets_that_have_searched_once_go_on_without_the_feed() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+async fn wallets_that_have_asked_the_index_once_go_on_without_it() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     [&shop, &bob].iter().for_each(|it| assert_eq!(it.run("balance --deadline 90")["complete"], true));
     let (till, backup, blind) =
@@ -300,7 +298,7 @@ async fn wallets_that_have_searched_once_go_on_without_the_feed() {
 
 #[tokio::test]
 async fn a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another() {
-    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let (till, [sale, _]) = (shop.copy("till", ""), bob.pay(&shop.address("address"), 100));
     shop.run(&format!("pay {} 100 --reference refund:{}", bob.address("address"), &sale[..56]));
@@ -310,7 +308,7 @@ async fn a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_anoth
 
 #[tokio::test]
 async fn a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_copy() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     let [sale, _] = bob.pay(&shop.address("address --invoice a"), 100);
     let reference = shop.key().for_invoice("a").public();
@@ -325,7 +323,7 @@ async fn a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_c
 
 #[tokio::test]
 async fn a_coin_that_another_tills_receipt_has_spent_is_received() {
-    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
     let [gift, _] = bob.pay(&shop.address("new"), 70);
     let [till, backup] = ["till", "backup"].map(|name| shop.copy(name, ""));

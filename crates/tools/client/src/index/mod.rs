@@ -4,6 +4,7 @@
 //! again until the deadline.
 
 mod replies;
+mod times;
 mod webhook;
 
 use std::time::Duration;
@@ -16,8 +17,10 @@ use thiserror::Error;
 use tokio::time::{Instant, sleep};
 use tollgate_payment::{Address, Amount, Input, LedgerId, PaymentId, PaymentRequest};
 
+pub(crate) use self::replies::Extent;
 pub use self::replies::{Balance, Entry, ListedWebhook, OwnCoin, Webhook, Whole};
-use self::replies::{EntryPage, WebhookList};
+use self::replies::{CoinPage, EntryPage, Paged, WebhookList};
+pub use self::times::read_time;
 pub use self::webhook::{BadWebhook, Event};
 use crate::{ConnectionError, Endpoint, Timeouts};
 
@@ -105,13 +108,32 @@ impl Index {
 
     /// Few of the owner's coins that cover `amount`, or else its largest. Asking reserves nothing.
     pub async fn coins_for(&self, owner: Address, amount: Amount) -> Result<Vec<Input>, IndexError> {
-        #[derive(Deserialize)]
-        struct Choice {
-            coins: Vec<OwnCoin>,
-        }
-        let Choice { coins } =
-            self.get(owner, "coins", &[fresh(), vec![("amount", amount.to_string())]].concat()).await?;
-        Ok(coins.iter().map(|it| Input { coin: it.coin, owner: owner.0, amount: it.amount }).collect())
+        let query = [fresh(), vec![("amount", amount.to_string())]].concat();
+        Ok(self.get::<CoinPage>(owner, "coins", &query).await?.inputs(owner))
+    }
+
+    /// All the owner's coins, largest first.
+    pub async fn coins(&self, owner: Address) -> Result<Vec<Input>, IndexError> {
+        self.pages_of::<CoinPage>(owner, "coins", first_page())
+            .map_ok(|it| it.inputs(owner))
+            .try_concat()
+            .await
+    }
+
+    pub(crate) async fn balance_at(&self, owner: Address, time_us: u64) -> Result<Balance, IndexError> {
+        self.get(owner, "balance", &vec![("at", time_us.to_string())]).await
+    }
+
+    /// The owner's payments from this timestamp to the present, with the coins that they spent.
+    pub(crate) fn pages_with_spent(
+        &self,
+        owner: Address,
+        from_us: u64,
+    ) -> impl Stream<Item = Result<EntryPage, IndexError>> {
+        self.pages(
+            owner,
+            [first_page(), vec![("from", from_us.to_string()), ("with_spent", "true".into())]].concat(),
+        )
     }
 
     /// The owner's payments, oldest first. `from` is a date, an RFC 3339 time or Unix microseconds. It fails with
@@ -151,7 +173,7 @@ impl Index {
                 }
                 start_us = page.start_us.0;
                 // A payment that falls short would match again at once.
-                from = Some(("from", (page.complete_until_us.0 + 1).to_string()));
+                from = Some(("from", (page.extent.complete_until_us.0 + 1).to_string()));
             }
             if is_last {
                 return if start_us == 0 { Ok(None) } else { Err(IndexError::MaybePaidEarlier(start_us)) };
@@ -159,8 +181,7 @@ impl Index {
         }
     }
 
-    /// How much the owner has refunded of the payment with this ID and timestamp. It leaves out
-    /// [covered refunds](crate::Client::may_have_covered_refund).
+    /// How much the owner has refunded of the payment with this ID and timestamp.
     pub async fn refunded(
         &self,
         owner: Address,
@@ -214,11 +235,19 @@ impl Index {
 
     fn pages(&self, owner: Address, mut query: Query) -> impl Stream<Item = Result<EntryPage, IndexError>> {
         query.push(("order", "oldest".into()));
+        self.pages_of(owner, "payments", query)
+    }
+
+    fn pages_of<T: DeserializeOwned>(
+        &self,
+        owner: Address,
+        route: &'static str,
+        query: Query,
+    ) -> impl Stream<Item = Result<T, IndexError>> {
         stream::try_unfold(Some(query), move |query| async move {
             let Some(query) = query else { return Ok(None) };
-            let mut page: EntryPage = self.get(owner, "payments", &query).await?;
-            let next = page.next_cursor.take().map(|cursor| next_page(query, cursor));
-            Ok(Some((page, next)))
+            let Paged { page, next_cursor } = self.get(owner, route, &query).await?;
+            Ok(Some((page, next_cursor.map(|cursor| next_page(query, cursor)))))
         })
     }
 

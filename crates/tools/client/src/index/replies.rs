@@ -3,10 +3,10 @@
 use std::num::ParseIntError;
 
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Address, Amount, CoinId, PaymentId, PaymentKind, PaymentRequest};
+use tollgate_payment::{Address, Amount, CoinId, Input, PaymentId, PaymentKind, PaymentRequest, PublicKey};
 
 /// A number that JSON carries as a string. Unlike an [`Amount`], it may be zero, or exceed 2^64.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Whole(pub u128);
 
@@ -51,11 +51,19 @@ pub struct Entry {
     pub counterparties: Vec<Address>,
     /// The owner's coins that the payment made. They may have been spent since.
     pub coins: Vec<OwnCoin>,
+    /// The owner's coins that it spent, if they were asked for.
+    #[serde(default, skip_serializing)]
+    pub(crate) spent: Vec<OwnCoin>,
     /// The owner's balance after it. A webhook has none.
     pub balance: Option<Whole>,
 }
 
 impl Entry {
+    /// The reference, if it is a public key in hexadecimal.
+    pub(crate) fn named_key(&self) -> Option<PublicKey> {
+        str::from_utf8(&self.reference).ok()?.parse().ok()
+    }
+
     /// [`PaymentRequest::is_settled_by`], for an entry of the request's address.
     pub(super) fn settles(&self, request: &PaymentRequest) -> bool {
         self.reference == request.reference().as_bytes()
@@ -85,11 +93,48 @@ pub struct ListedWebhook {
 }
 
 #[derive(Deserialize)]
-pub(super) struct EntryPage {
+pub(crate) struct EntryPage {
     pub payments: Vec<Entry>,
-    pub next_cursor: Option<String>,
     pub start_us: Whole,
+    #[serde(flatten)]
+    pub extent: Extent,
+}
+
+/// How far a list of payments reaches, and what restores may have taken from it.
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
+pub(crate) struct Extent {
+    pub epoch: u32,
     pub complete_until_us: Whole,
+    #[serde(default)]
+    lost_until_us: Whole,
+    #[serde(default)]
+    pub last_loss_us: Whole,
+    #[serde(default)]
+    pub covered_until_us: Whole,
+}
+
+impl Extent {
+    pub fn may_lost_payments_return(&self) -> bool {
+        self.complete_until_us < self.lost_until_us
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct CoinPage {
+    pub coins: Vec<OwnCoin>,
+}
+
+impl CoinPage {
+    pub fn inputs(self, Address(owner): Address) -> Vec<Input> {
+        self.coins.iter().map(|it| Input { coin: it.coin, owner, amount: it.amount }).collect()
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Paged<T> {
+    #[serde(flatten)]
+    pub page: T,
+    pub next_cursor: Option<String>,
 }
 
 #[derive(Deserialize)]

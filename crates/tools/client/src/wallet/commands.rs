@@ -5,14 +5,15 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use tollgate_payment::{
     Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
     PaymentRequest, Policy, SecretKey, show_reference,
 };
 
 use super::{Search, Wallet, WalletError, history, read_key, read_policy, statement};
-use crate::index::{Index, LOCAL_INDEX};
-use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
+use crate::index::{Index, LOCAL_INDEX, read_time};
+use crate::{Client, CoinState, ConnectArgs, Endpoint, FoundPayment, PaymentState};
 
 /// Only `balance` asks the ledger what the key owns.
 const ON_RECORD: &str = "on this wallet's record";
@@ -44,9 +45,9 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     connect: ConnectArgs,
-    /// The index, which `statement` and `wait` ask
-    #[arg(long, env = "TOLLGATE_INDEX", value_name = "URL", default_value = LOCAL_INDEX)]
-    index: String,
+    /// The index, which knows the key's payments, or `none` [default: that of `tollgate up`]
+    #[arg(long, env = "TOLLGATE_INDEX", value_name = "URL")]
+    index: Option<String>,
     /// How long to keep trying
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     deadline: u64,
@@ -69,7 +70,7 @@ enum WalletCommand {
         #[arg(long, value_name = "AMOUNT", requires = "invoice")]
         due: Option<Amount>,
     },
-    /// Find the key's coins on the ledger, and list them. Without the `feed` scope, it can only check those on record
+    /// List the key's coins. Without the index, it can only check those on record
     Balance,
     /// List the payments made, with their coins, and the coins received
     History,
@@ -96,7 +97,7 @@ enum WalletCommand {
         payment: PaymentId,
         /// In minor units [default: all that has yet to be refunded]
         amount: Option<Amount>,
-        /// The address that gets it [default: the payer's]
+        /// The address that gets it [default: the payer's, if that is one plain key]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
     },
@@ -139,6 +140,9 @@ enum WalletCommand {
         /// Refuse a payment of less
         #[arg(long, value_name = "AMOUNT")]
         due: Option<Amount>,
+        /// When the invoice's order was placed, in RFC 3339 or Unix microseconds. It is needed once a restore has lost payments
+        #[arg(long, value_name = "TIME", requires = "invoice", value_parser = order_time)]
+        ordered_at: Option<u64>,
     },
     /// Find out what became of a payment in doubt, by sending it again
     Resume,
@@ -283,9 +287,9 @@ impl Args {
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
-            WalletCommand::Receive { coin, amount, invoice, due } => {
+            WalletCommand::Receive { coin, amount, invoice, due, ordered_at } => {
                 let mut wallet = self.open().await?;
-                wallet.receive(*coin, *amount, invoice.as_deref(), *due).await?;
+                wallet.receive(*coin, *amount, invoice.as_deref(), *due, *ordered_at).await?;
                 let balance = wallet.balance().to_string();
                 let text = format!("received {amount}\nbalance {balance} {ON_RECORD}");
                 let json = json!({ "coin": coin, "amount": amount, "balance": balance });
@@ -321,7 +325,8 @@ impl Args {
     }
 
     fn index(&self) -> Result<Index> {
-        Ok(Index::new(self.connect.endpoint(&self.index)?)?.with_deadline(Duration::from_secs(self.deadline)))
+        let endpoint = self.connect.endpoint(self.index.as_deref().unwrap_or(LOCAL_INDEX))?;
+        Ok(Index::new(endpoint)?.with_deadline(Duration::from_secs(self.deadline)))
     }
 
     async fn request(&self, invoice: &str, due: Option<Amount>) -> Result<PaymentRequest> {
@@ -330,8 +335,22 @@ impl Args {
     }
 
     async fn open(&self) -> Result<Wallet> {
-        Ok(Wallet::open(&self.wallet, self.client()?).await?)
+        let client = self.client()?;
+        let has_index = match &self.index {
+            Some(url) => url != "none",
+            // It gets no token until it has shown that it is of this ledger.
+            None => {
+                let local = Index::new(Endpoint::new(LOCAL_INDEX)?)?.with_deadline(Duration::ZERO);
+                let ledger = client.ledger().await?.id;
+                matches!(timeout(client.timeouts.patience, local.check_ledger(ledger)).await, Ok(Ok(())))
+            }
+        };
+        Ok(Wallet::open(&self.wallet, client, has_index.then(|| self.index()).transpose()?).await?)
     }
+}
+
+fn order_time(text: &str) -> Result<u64> {
+    read_time(text).context("a time is Unix microseconds, or names its offset, as 2030-01-31T09:00:00Z does")
 }
 
 fn address(address: impl ToString) -> WalletReport {
@@ -343,7 +362,9 @@ fn balance(wallet: &Wallet, search: &Search) -> WalletReport {
     let mut lines = vec![match search {
         Search::Complete => format!("balance {balance}"),
         Search::Incomplete(why) => {
-            format!("balance {balance} or more, since the wallet could not search for other coins: {why}")
+            format!(
+                "balance {balance} or more, since the wallet could not ask the index for other coins: {why}"
+            )
         }
     }];
     lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.amount)));

@@ -8,7 +8,9 @@ use tollgate_payment::{
     Amount, CoinId, InvalidPayment, LedgerId, MAX_INPUTS, PaymentId, PublicKey, SignError,
 };
 
-use crate::{Error, feed::FeedError};
+use crate::Error;
+
+const NAME_AN_INDEX: &str = "the wallet needs `tollgate index`, named by --index or TOLLGATE_INDEX, and a token with the `feed` scope";
 
 #[derive(Debug, Error)]
 pub enum WalletError {
@@ -22,17 +24,10 @@ pub enum WalletError {
     InUse(PathBuf),
     #[error("{needed} is needed, and the wallet holds {held}")]
     TooLittle { needed: u128, held: u128 },
-    #[error("{needed} is needed, and the wallet knows of {held}; it could not search the feed for more")]
-    TooLittleKnown {
-        needed: u128,
-        held: u128,
-        #[source]
-        why: FeedError,
-    },
-    #[error(
-        "the balance is not known: the wallet's record is empty or out of date, and it could not search the feed"
-    )]
-    UnknownBalance(#[source] FeedError),
+    #[error("{needed} is needed, and the wallet knows of {held}; to find more, {NAME_AN_INDEX}: {why}")]
+    TooLittleKnown { needed: u128, held: u128, why: String },
+    #[error("the balance is not known, since the record is empty or out of date; {NAME_AN_INDEX}: {0}")]
+    UnknownBalance(String),
     #[error(
         "that takes more than {MAX_INPUTS} coins; gather them first, by paying a smaller amount to yourself"
     )]
@@ -49,14 +44,6 @@ pub enum WalletError {
         "the ledger lacks the coin, and may have lost it in a restore; the payer must send the payment again"
     )]
     LostCoin,
-    #[error(
-        "a restore has lost payment {0}, but has covered its coin, so its payee has had the money; it is not to be paid again"
-    )]
-    Covered(PaymentId),
-    #[error(
-        "a restore has lost payment {0}, and has covered coins that may have come from it; go by its payee's records, and make a plain payment only if the payee has not had the money"
-    )]
-    MaybeCovered(PaymentId),
     #[error(
         "a restore has covered a coin that may be a refund of that payment; go by your own records, and use `tollgate wallet pay` for a refund that is still owed"
     )]
@@ -94,21 +81,23 @@ pub enum WalletError {
     )]
     Replaces(CoinId),
     #[error(
-        "the invoice was taken with the coin {0}, which a restore has lost, but may have covered; do not deliver again, and refund this coin only if your records show that you have had that money"
+        "a restore may have lost the record that an older invoice was taken; repeat the command with --ordered-at and the time of the order"
     )]
-    MayReplace(CoinId),
+    NoOrderTime,
     #[error("refunds have left {left} of that payment, and {due} is due")]
     Refunded { left: u64, due: Amount },
+    #[error("it is not known what copies of this wallet have spent, refunded or taken; {NAME_AN_INDEX}: {0}")]
+    NotKnown(String),
     #[error(
-        "it is not known what copies of this wallet have spent, refunded or taken, since it could not search the feed to the present"
+        "it is not known what copies of this wallet did before the export from which the index began; name an index that has read the whole feed"
     )]
-    NotKnown(#[source] FeedError),
+    IndexBeganLater,
     #[error(
         "the wallet's payment to itself is in doubt; nothing was paid to others or taken, so repeat the command"
     )]
     ReceiptInDoubt(#[source] Option<Error>),
     #[error(
-        "another user of this key keeps spending its coins first; nothing was paid or taken, so repeat the command"
+        "time ran out, as when another user of this key spends its coins first; nothing was paid or taken, so repeat the command"
     )]
     Busy,
     #[error(
@@ -137,7 +126,9 @@ pub enum WalletError {
     NoSuchCoin,
     #[error("the ledger has no payment with that ID from others to this wallet")]
     NotIncome,
-    #[error("the payment has no single payer, so say to whom the refund goes")]
+    #[error(
+        "the payment has no single payer, or came from a policy such as a hold, so say with --to whom the refund goes"
+    )]
     NoOnePayer,
     #[error("{left} of that payment is left to refund")]
     RefundTooLarge { left: u64 },

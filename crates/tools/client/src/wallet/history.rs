@@ -2,10 +2,10 @@
 
 use futures::future::join_all;
 use serde_json::json;
-use tollgate_payment::{Input, Output};
+use tollgate_payment::Input;
 
 use super::commands::{WalletReport, doubt, made};
-use super::{LOOKUPS_AT_ONCE, Wallet, WalletError, WalletEvent};
+use super::{LOOKUPS_AT_ONCE, Wallet, WalletEvent, in_time};
 use crate::PaymentState;
 
 pub(super) async fn report(wallet: &Wallet) -> WalletReport {
@@ -14,10 +14,10 @@ pub(super) async fn report(wallet: &Wallet) -> WalletReport {
         WalletEvent::Received { coin, .. } => wallet.client.status(coin.coin.payment),
     };
     // Newest first, since those are the ones that a restore loses.
-    let mut states = Vec::new();
+    let (mut states, deadline) = (Vec::new(), wallet.deadline());
     for events in wallet.history().rchunks(LOOKUPS_AT_ONCE) {
         states.extend(join_all(events.iter().rev().map(ask)).await.into_iter().map(Result::ok));
-        if states.iter().rev().take(events.len()).any(Option::is_none) {
+        if states.iter().rev().take(events.len()).any(Option::is_none) || in_time(deadline).is_err() {
             break;
         }
     }
@@ -34,8 +34,6 @@ pub(super) async fn report(wallet: &Wallet) -> WalletReport {
             }
             None => ("not confirmed by the ledger: ", "unknown", None),
         };
-        let cover = if for_good == Some(true) { cover_of(wallet, event).await } else { None };
-        let prefix = cover.map_or(prefix, |(prefix, _)| prefix);
         match event {
             WalletEvent::Sent { id, reference, coins } => {
                 lines.push(format!("{prefix}sent {id}  {}", reference.escape_debug()));
@@ -51,28 +49,9 @@ pub(super) async fn report(wallet: &Wallet) -> WalletReport {
         if let Some(for_good) = for_good {
             event["for_good"] = for_good.into();
         }
-        if let Some((_, cover)) = cover {
-            event["cover"] = cover.into();
-        }
         events.push(event);
     }
     lines.extend(doubt(wallet));
     let json = json!({ "history": events, "in_doubt": wallet.in_doubt().map(|it| it.id()) });
     WalletReport { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
-}
-
-/// For a payment that is lost for good. Gives the line's prefix and the field's value, unless no cover can have paid it.
-async fn cover_of(wallet: &Wallet, event: &WalletEvent) -> Option<(&'static str, &'static str)> {
-    let output = |it: &Input| Output { owner: it.owner, amount: it.amount };
-    let (id, outputs) = match event {
-        WalletEvent::Sent { id, coins, .. } => {
-            (*id, coins.iter().filter(|it| it.owner != wallet.owner()).map(output).collect())
-        }
-        WalletEvent::Received { coin, .. } => (coin.coin.payment, vec![output(coin)]),
-    };
-    match wallet.refusal_for_cover(id, outputs).await {
-        Ok(None) => None,
-        Ok(Some(WalletError::Covered(_))) => Some(("lost in a restore, but covered: ", "covered")),
-        Ok(Some(_)) | Err(_) => Some(("lost in a restore, and perhaps covered: ", "possible")),
-    }
 }

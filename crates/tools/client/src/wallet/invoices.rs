@@ -2,7 +2,7 @@
 
 use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentRequest};
 
-use super::trail::FirstCoin;
+use super::once::in_time;
 use super::{Wallet, WalletError, WalletEvent};
 use crate::{CoinState, Error, FoundPayment, PaymentState};
 
@@ -14,14 +14,15 @@ pub(super) struct Offer {
     parent: Option<Payment>,
     /// All that the parent pays to the main key. At an invoice's key only this coin counts, since no search finds others.
     pub paid: u64,
-    pub first_coin: Option<FirstCoin>,
+    /// The parent's first coin at the main key.
+    pub first_coin: Option<CoinId>,
     /// The parent's.
     pub timestamp_us: Option<u64>,
 }
 
 impl Wallet {
     /// `amount` is needed if the request names none. A request that names one is paid only once, by all copies of the
-    /// wallet together, so paying it begins with a [search](Wallet::search).
+    /// wallet together.
     pub async fn pay_request(
         &mut self,
         request: &PaymentRequest,
@@ -41,25 +42,18 @@ impl Wallet {
         self.refuse_if_in_doubt()?;
         let deadline = self.deadline();
         loop {
-            let search = self.search_for(amount.get()).await?;
-            let earlier = self.earlier(request.reference()).await?;
-            match earlier.iter().filter(|it| it.outputs.contains(&payee)).max_by_key(|it| it.is_on_ledger) {
-                Some(paid) if paid.is_on_ledger => return Err(WalletError::AlreadyPaid(paid.id)),
-                Some(lost) => return Err(WalletError::MayReturn(lost.id)),
-                None => {}
+            in_time(deadline)?;
+            let found = self.find_anchor(amount.get(), deadline).await;
+            let earlier = self.earlier(request.reference(), self.deadline()).await?;
+            if let Some(paid) =
+                earlier.iter().find(|it| it.outputs.as_ref().is_some_and(|it| it.contains(&payee)))
+            {
+                return Err(WalletError::AlreadyPaid(paid.id));
             }
-            for (gone, outputs) in self.ever_sent(request.reference()) {
-                if outputs.contains(&payee)
-                    && let Some(refusal) = self.refusal_for_cover(gone, vec![payee]).await?
-                {
-                    return Err(refusal);
-                }
+            if let Some(lost) = earlier.iter().find(|it| it.outputs.is_none()) {
+                return Err(WalletError::MayReturn(lost.id));
             }
-            search.require()?;
-            if self.rule_out_lost_payments().await? {
-                continue;
-            }
-            let head = self.holdings.trail.head();
+            let head = found.map(|()| self.holdings.anchor.map(|it| it.coin))?;
             if let Some(payment) = self.pay_from_anchor(head, payee, request.reference(), deadline).await? {
                 return Ok(payment);
             }
@@ -70,19 +64,23 @@ impl Wallet {
     /// any refunds. For an invoice, the other coins of its payment count too. It never succeeds for the wallet's change.
     ///
     /// It succeeds at most once for a coin in this folder, and once for an invoice in all copies of the wallet together.
-    /// It needs a complete [search](Wallet::search). Taking an invoice pays the coin to the wallet itself.
+    /// It needs the index. Taking an invoice pays the coin to the wallet itself.
+    ///
+    /// Once a restore has lost payments, an invoice needs `ordered_us`, the Unix microsecond at which its order was placed.
     pub async fn receive(
         &mut self,
         coin: CoinId,
         amount: Amount,
         invoice: Option<&str>,
         due: Option<Amount>,
+        ordered_us: Option<u64>,
     ) -> Result<(), WalletError> {
         self.last_received = None;
+        let deadline = self.deadline();
         let offer = self.look_up(coin, amount, invoice).await?;
         if invoice.is_none() && !self.was_seen(&offer) {
             // Another copy's receipt may have spent it as an anchor.
-            self.catch_up(self.client.timeouts.deadline).await?.require()?;
+            self.catch_up(deadline).await?;
         }
         self.refuse_unless_new(&offer, invoice)?;
         // An invoice's own key names it, so a payment to that needs no reference.
@@ -96,13 +94,13 @@ impl Wallet {
             return Err(WalletError::Underpaid { paid, due });
         }
         let Some(invoice) = invoice else {
-            // The coin is the wallet's to spend, even if the search fails.
+            // The coin is the wallet's to spend, even without the index.
             if offer.is_unspent {
                 self.holdings.keep([offer.coin]);
                 self.holdings.found.insert(coin);
                 self.save()?;
             }
-            self.search_for_refunds(offer.timestamp_us).await?.require()?;
+            let extent = self.catch_up_with_refunds(offer.timestamp_us, deadline).await?;
             // Payments without a reference have nothing in common, even if an invoice with an empty name was taken.
             let is_plain = offer.is_unspent && reference.is_some_and(<[u8]>::is_empty);
             if !is_plain && self.has_receipt(&offer) {
@@ -112,43 +110,35 @@ impl Wallet {
                     WalletError::SpentOrMissing
                 });
             }
-            self.refuse_if_refunded(&offer, due).await?;
+            self.refuse_if_refunded(&offer, due, extent, deadline).await?;
             self.note_received(offer.coin, None)?;
             self.last_received = Some((offer.coin, None));
             return Ok(());
         };
 
-        let (mut lost, mut may_be_covered) = (None, false);
-        for Input { coin: first, owner, amount } in Vec::from_iter(self.received_for(invoice)) {
-            let has_had_money = match self.client.status(first.payment).await? {
-                PaymentState::Accepted => true,
-                state if state.is_gone() => {
-                    let cover = self.client.cover_of_lost(first.payment, Output { owner, amount }).await?;
-                    may_be_covered |= cover.may_predate_a_cover;
-                    cover.is_covered
+        let mut lost = None;
+        for Input { coin: first, .. } in Vec::from_iter(self.received_for(invoice)) {
+            in_time(deadline)?;
+            match self.client.status(first.payment).await? {
+                PaymentState::Accepted => {
+                    self.holdings.keep(offer.is_unspent.then_some(offer.coin));
+                    self.note_received(offer.coin, Some(invoice))?;
+                    return Err(WalletError::InvoiceTaken(first));
                 }
+                state if state.is_gone() => lost = Some(first),
                 _ => return Err(WalletError::MayReturn(first.payment)),
-            };
-            if has_had_money {
-                self.holdings.keep(offer.is_unspent.then_some(offer.coin));
-                self.note_received(offer.coin, Some(invoice))?;
-                return Err(WalletError::InvoiceTaken(first));
             }
-            lost = Some(first);
         }
         self.refuse_if_in_doubt()?;
         if offer.coin.owner != self.owner() && !self.was_offered(offer.coin) {
             self.holdings.offered.push((offer.coin, invoice.into()));
             self.holdings.keep([offer.coin]);
         }
-        let receipt = self.take_invoice(invoice, &offer, due).await?;
+        let receipt =
+            self.take_invoice(invoice, &offer, due, ordered_us.or(lost.and(Some(0))), deadline).await?;
         self.note_received(offer.coin, Some(invoice))?;
         if let Some(lost) = lost {
-            return Err(if may_be_covered {
-                WalletError::MayReplace(lost)
-            } else {
-                WalletError::Replaces(lost)
-            });
+            return Err(WalletError::Replaces(lost));
         }
         self.last_received = Some((offer.coin, Some(receipt.ok_or(WalletError::ReceiptMayBeLost)?)));
         Ok(())
@@ -209,7 +199,7 @@ impl Wallet {
     /// Such a coin counts as unspent, since the receipts that moved it are of other invoices than its own.
     fn was_only_an_anchor(&self, offer: &Offer) -> bool {
         offer.parent.is_some()
-            && self.holdings.trail.is_only_moved(offer.coin.coin)
+            && self.holdings.books.is_only_moved(offer.coin.coin)
             && !self.has_receipt(offer)
     }
 
@@ -217,7 +207,7 @@ impl Wallet {
     fn has_receipt(&self, offer: &Offer) -> bool {
         let invoice = offer.parent.as_ref().and_then(|it| str::from_utf8(it.reference()).ok());
         invoice.map(|it| self.key.for_invoice(it).public().to_string()).is_some_and(|key| {
-            self.holdings.trail.sent(&key).any(|(id, _)| !self.holdings.failed_receipts.contains(id))
+            self.holdings.sent_with(&key).any(|id| !self.holdings.failed_receipts.contains(&id))
         })
     }
 
@@ -242,12 +232,7 @@ impl Wallet {
                 CoinState::Unspent(_) => unspent = Some(coin),
                 CoinState::SpentOrMissing => continue,
                 CoinState::NotFound => return Err(WalletError::NoSuchCoin),
-                CoinState::MaybeLost { for_good: false } => return Err(WalletError::LostCoin),
-                CoinState::MaybeLost { for_good: true } => {
-                    let outputs = candidates.iter().map(|it| Output { owner: it.owner, amount }).collect();
-                    let refusal = self.refusal_for_cover(id.payment, outputs).await?;
-                    return Err(refusal.unwrap_or(WalletError::LostCoin));
-                }
+                CoinState::MaybeLost { .. } => return Err(WalletError::LostCoin),
             }
             break;
         }
@@ -267,7 +252,7 @@ impl Wallet {
             Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
             _ => amount.get(),
         };
-        let first_coin = parent.as_ref().and_then(|it| FirstCoin::of(self.owner(), it, timestamp_us?));
+        let first_coin = made().find(|it| it.owner == self.owner()).map(|it| it.coin);
         Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, timestamp_us, parent })
     }
 }

@@ -1,14 +1,15 @@
 //! Which keys and payments are a wallet's own.
 //!
 //! Besides its main key, a wallet owns the [key of each invoice](tollgate_payment::SecretKey::for_invoice) at which it has
-//! received a coin. The feed, the index and other copies know only the main key. So the wallet spends such a coin in just
+//! received a coin. The index and other copies know only the main key. So the wallet spends such a coin in just
 //! one way: by a [receipt](super::receipts), which moves it to the main key, and which all of them can recognise.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use tollgate_payment::{Payment, PublicKey, RANDOM_NONCES};
+use tollgate_payment::{Input, Payment, PublicKey, RANDOM_NONCES};
 
 use super::{Wallet, WalletEvent};
+use crate::index::Entry;
 
 pub(super) struct OwnKeys {
     main: PublicKey,
@@ -16,16 +17,18 @@ pub(super) struct OwnKeys {
 }
 
 impl OwnKeys {
-    pub fn new(main: PublicKey, of_invoices: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { main, all: of_invoices.into_iter().chain([main]).collect() }
-    }
-
     pub fn main(&self) -> PublicKey {
         self.main
     }
 
     pub fn made(&self, payment: &Payment) -> bool {
         payment.inputs().any(|input| self.all.contains(&input.owner)) || self.is_receipt(payment)
+    }
+
+    /// The same, as far as an entry shows. That lacks the nonce.
+    pub fn may_have_made(&self, entry: &Entry) -> bool {
+        let is_own = |key| self.all.contains(&key) || entry.named_key() == Some(key);
+        !entry.spent.is_empty() || entry.counterparties.iter().any(|payer| is_own(payer.0))
     }
 
     /// What others pay to the wallet.
@@ -48,11 +51,17 @@ impl OwnKeys {
 
 impl Wallet {
     pub(super) fn keys(&self) -> OwnKeys {
+        let of_invoices = self.invoice_coins().into_keys().map(|it| it.owner);
+        OwnKeys { main: self.owner(), all: of_invoices.chain([self.owner()]).collect() }
+    }
+
+    /// Every coin that the wallet has had at an invoice's key, with the invoice.
+    pub(super) fn invoice_coins(&self) -> HashMap<Input, String> {
         let received = self.history().iter().filter_map(|event| match event {
-            WalletEvent::Received { coin, .. } => Some(coin.owner),
-            WalletEvent::Sent { .. } => None,
+            WalletEvent::Received { coin, invoice: Some(invoice) } => Some((coin, invoice)),
+            _ => None,
         });
-        let offered = self.holdings.offered.iter().map(|(coin, _)| coin.owner);
-        OwnKeys::new(self.owner(), received.chain(offered))
+        let all = received.chain(self.holdings.offered.iter().map(|(coin, invoice)| (coin, invoice)));
+        all.filter(|(coin, _)| coin.owner != self.owner()).map(|(coin, name)| (*coin, name.clone())).collect()
     }
 }

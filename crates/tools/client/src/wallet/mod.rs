@@ -4,11 +4,13 @@
 //! so that neither a crash nor an impatient second try can pay twice. It goes by the ledger's answers alone: a
 //! payment in doubt stays so, however old it looks, until it is called accepted, rejected or expired.
 //!
-//! The nodes have no index by owner, so the wallet keeps a record of its coins, and [searches](Wallet::search) the feed
+//! The nodes have no index by owner, so the wallet keeps a record of its coins, and [asks the index](Wallet::search)
 //! for those that it lacks. An invoice is a reference in a payment to the wallet's key. The [history](Wallet::history)
 //! says which coins and invoices have been [received](Wallet::receive). What must happen only once, in all copies of a wallet
 //! together, is decided by the ledger.
 
+mod birth;
+mod books;
 mod commands;
 mod error;
 mod files;
@@ -18,16 +20,15 @@ mod keys;
 mod once;
 mod receipts;
 mod refunds;
-mod search;
 mod selection;
 mod statement;
-mod trail;
+mod updating;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollgate_payment::{
     Address, Amount, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PublicKey,
     RejectReason, Rejection, SecretKey, SignedPayment,
@@ -36,10 +37,11 @@ use tollgate_payment::{
 pub use commands::{Args, IssuerArgs, read_issuer, run};
 pub use error::WalletError;
 pub use files::{create_key, read_key, read_policy, read_text};
-pub use search::Search;
+pub use updating::Search;
 
-use self::trail::Trail;
-use crate::{Client, Error};
+use self::once::{Anchor, in_time};
+use self::{birth::Birth, books::Books};
+use crate::{Client, Error, index::Index};
 
 const KEY_FILE: &str = "key";
 /// More would wait behind the token's rate limit, and miss their deadline.
@@ -71,14 +73,21 @@ struct Holdings {
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
     #[serde(default)]
+    books: Books,
+    #[serde(default)]
+    anchor: Option<Anchor>,
+    /// The wallet's own payments by their references, whichever copy made them. A restore may have lost some.
+    #[serde(default)]
+    sent: BTreeMap<String, BTreeSet<PaymentId>>,
+    #[serde(default, skip_serializing)]
     trail: Trail,
-    /// The ledger's epoch when the last search began.
+    /// The epoch of the books.
     #[serde(default)]
     epoch: u32,
     /// The coins that a search found, and that can still be received, even if the wallet has spent them.
     #[serde(default)]
     found: BTreeSet<CoinId>,
-    /// The references of the receipts that release 1.0.0 found. Later ones are in the trail.
+    /// The references of the receipts that release 1.0.0 found. Later ones are in `sent`.
     #[serde(default)]
     receipts: BTreeSet<String>,
     /// The receipts of calls that are known to have taken no invoice.
@@ -93,7 +102,7 @@ struct Holdings {
     /// The coins at invoices' keys that `receive` has begun to take, each with its invoice.
     #[serde(default)]
     offered: Vec<(Input, String)>,
-    /// Coins at invoices' keys that a copy has spent out of sight of the main key's feed, each with a later timestamp.
+    /// Coins at invoices' keys that a copy has spent out of sight of the main key's payments, each with a later timestamp.
     #[serde(default)]
     spent_unseen: Vec<(Input, u64)>,
     /// Coins that do not count until the ledger says that they are unspent.
@@ -104,7 +113,23 @@ struct Holdings {
     is_stale: bool,
 }
 
+/// Where format 26 kept `sent`. The index has all else that it held.
+#[derive(Debug, Clone, Default, Deserialize)]
+struct Trail {
+    sent: BTreeMap<String, BTreeMap<PaymentId, IgnoredAny>>,
+}
+
 impl Holdings {
+    fn note_sent(&mut self, reference: &[u8], id: PaymentId) {
+        if let Some(reference) = str::from_utf8(reference).ok().filter(|it| !it.is_empty()) {
+            self.sent.entry(reference.into()).or_default().insert(id);
+        }
+    }
+
+    fn sent_with(&self, reference: &str) -> impl Iterator<Item = PaymentId> + use<'_> {
+        self.sent.get(reference).into_iter().flatten().copied()
+    }
+
     fn keep(&mut self, coins: impl IntoIterator<Item = Input>) {
         let mut kept: HashSet<_> = self.coins.iter().copied().collect();
         self.coins.extend(coins.into_iter().filter(|coin| kept.insert(*coin)));
@@ -121,9 +146,11 @@ enum Cosigner<'a> {
 #[derive(Debug)]
 pub struct Wallet {
     client: Client,
+    index: Option<Index>,
     ledger: Ledger,
     key: SecretKey,
-    path: PathBuf,
+    birth: Birth,
+    folder: PathBuf,
     holdings: Holdings,
     in_doubt: Option<SignedPayment>,
     /// The coin and the receipt of the last `receive`, if it succeeded.
@@ -138,7 +165,8 @@ impl Wallet {
         if path.exists() {
             return Err(WalletError::Exists(folder.into()));
         }
-        create_key(&path).map(|key| Address(key.public()))
+        let key = create_key(&path)?;
+        Birth::note(folder).map(|()| Address(key.public()))
     }
 
     /// What others pay to.
@@ -146,16 +174,30 @@ impl Wallet {
         Self::key(folder).map(|key| Address(key.public()))
     }
 
-    pub async fn open(folder: &Path, client: Client) -> Result<Self, WalletError> {
+    /// Without an index, the wallet finds no coin, receives and refunds nothing, and pays requests only while no copy has.
+    pub async fn open(folder: &Path, client: Client, index: Option<Index>) -> Result<Self, WalletError> {
         let key = Self::key(folder)?;
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
         let ledger = client.ledger().await?;
-        let path = folder.join(format!("{}.json", ledger.id));
-        let mut holdings: Holdings = files::load(&path)?;
+        let mut holdings: Holdings = files::load(&folder.join(format!("{}.json", ledger.id)))?;
+        for (reference, payments) in std::mem::take(&mut holdings.trail.sent) {
+            holdings.sent.entry(reference).or_default().extend(payments.into_keys());
+        }
         let in_doubt = std::mem::take(&mut holdings.in_doubt);
         let in_doubt = (!in_doubt.is_empty()).then(|| SignedPayment::decode(in_doubt.into())).transpose()?;
-        let mut wallet =
-            Self { client, ledger, key, path, holdings, in_doubt, last_received: None, _lock: lock };
+        let (birth, folder) = (Birth::read(folder), folder.into());
+        let mut wallet = Self {
+            client,
+            index,
+            ledger,
+            key,
+            birth,
+            folder,
+            holdings,
+            in_doubt,
+            last_received: None,
+            _lock: lock,
+        };
         wallet.note_interrupted_receipts();
         Ok(wallet)
     }
@@ -211,7 +253,16 @@ impl Wallet {
 
     pub async fn mint(&mut self, issuer: impl Into<Issuer>, output: Output) -> Result<Payment, WalletError> {
         let issuer = &self.check_issuer(issuer.into()).await?;
-        self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await
+        // Where there is no index, no copy can find an anchor. So the folder that made the key may begin with its first coin.
+        let is_first =
+            Birth::take_unused(&self.folder)? && self.index.is_none() && output.owner == self.owner();
+        let epoch =
+            if is_first { Some(self.client.watermark(PaymentId([0; 32])).await?.epoch) } else { None };
+        let mint =
+            self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await?;
+        self.holdings.anchor =
+            epoch.map(|epoch| Anchor { coin: mint.spend(0), epoch }).or(self.holdings.anchor);
+        Ok(mint)
     }
 
     /// Another issuer's payment would stay in doubt until it expired, and hold up the wallet.
@@ -243,16 +294,19 @@ impl Wallet {
         draft: impl Fn(Vec<Input>, Option<Output>) -> Draft,
     ) -> Result<Payment, WalletError> {
         self.refuse_if_in_doubt()?;
+        let deadline = self.deadline();
         loop {
+            in_time(deadline)?;
             let (inputs, change) = self.choose(needed).await?;
-            if self.move_to_main_key(&inputs).await? {
+            if self.move_to_main_key(&inputs, deadline).await? {
                 continue;
             }
             let change = change.map(|amount| Output { owner: self.owner(), amount });
             let coins_before = self.holdings.coins.len();
             match self.send(draft(inputs, change), issuer.map(Cosigner::Issuer)).await {
-                // A coin proved to be gone. A rejection is final, so it is safe to choose again.
+                // A coin proved to be gone, so others may be too. A rejection is final, so it is safe to choose again.
                 Err(WalletError::Cluster(Error::Rejected(_))) if self.holdings.coins.len() < coins_before => {
+                    self.check_coins(|_| true, deadline).await?
                 }
                 outcome => return outcome,
             }
@@ -318,14 +372,13 @@ impl Wallet {
                 self.forget(payment.input(position));
                 self.holdings.is_stale = true;
             }
-            Err(ref lost) if lost.is_maybe_lost() => self.refuse_if_covered(&payment).await?,
             Err(Error::Rejected(_)) => {}
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
         }
         self.in_doubt = None;
         if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
             // It may have waited for an input that a restore has lost. If this check fails, the outcome still stands.
-            _ = self.check_coins(|_| true).await;
+            _ = self.refresh().await;
         }
         self.save()?;
         match outcome {
@@ -335,48 +388,16 @@ impl Wallet {
         }
     }
 
-    /// For the payment in doubt, once it is lost for good. If a payee has had the money, it must not be made again.
-    async fn refuse_if_covered(&mut self, lost: &Payment) -> Result<(), WalletError> {
-        let outputs = lost.outputs().filter(|it| it.owner != self.owner()).collect();
-        match self.refusal_for_cover(lost.id(), outputs).await {
-            Ok(None) => Ok(()),
-            Ok(Some(refusal)) => {
-                let keys = self.keys();
-                self.holdings.trail.note_if_sent(&keys, lost);
-                self.in_doubt = None;
-                self.save()?;
-                Err(refusal)
-            }
-            Err(open) => Err(WalletError::InDoubt(lost.id(), Some(open))),
-        }
-    }
-
-    /// `None` if no cover can have given the owners of these outputs the money of a payment that is lost for good.
-    async fn refusal_for_cover(
-        &self,
-        lost: PaymentId,
-        outputs: Vec<Output>,
-    ) -> Result<Option<WalletError>, Error> {
-        let mut refusal = None;
-        for output in outputs {
-            match self.client.cover_of_lost(lost, output).await? {
-                cover if cover.is_covered => return Ok(Some(WalletError::Covered(lost))),
-                cover if cover.may_predate_a_cover => refusal = Some(WalletError::MaybeCovered(lost)),
-                _ => break,
-            }
-        }
-        Ok(refusal)
-    }
-
     /// In memory only: see [`Wallet::acknowledge`].
     fn record(&mut self, accepted: &Payment) {
         let coins: Vec<_> = accepted.coins().collect();
         accepted.inputs().for_each(|input| self.forget(input));
         self.holdings.keep(accepted.coins().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
-        let keys = self.keys();
-        self.holdings.trail.note_own(&keys, accepted);
-        if !keys.is_receipt(accepted) {
+        self.follow(accepted);
+        if self.keys().is_receipt(accepted) {
+            self.holdings.note_sent(accepted.reference(), accepted.id());
+        } else {
             self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
         }
         self.in_doubt = None;
@@ -392,6 +413,8 @@ impl Wallet {
 
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
-        files::save(&self.path, &Holdings { in_doubt, ..self.holdings.clone() })
+        Birth::take_unused(&self.folder)?;
+        let path = self.folder.join(format!("{}.json", self.ledger.id));
+        files::save(&path, &Holdings { in_doubt, ..self.holdings.clone() })
     }
 }

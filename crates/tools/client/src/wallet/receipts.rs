@@ -3,16 +3,16 @@
 //! The record is a *receipt*: a payment from the wallet to itself, whose reference is the invoice's public key, which only
 //! the wallet can derive. A call takes an invoice only if a receipt that it has itself signed is accepted, and every earlier
 //! one is known to be of a call that failed. So each success leaves a receipt that no folder knows to have failed, and
-//! there is no second. A restore may lose a receipt, so no call succeeds for a payment that may be older than such a restore.
+//! there is no second. A restore may lose a receipt, so no call succeeds for an order that may be older than such a restore.
 
-use std::collections::HashMap;
-
+use futures::future::join_all;
+use tokio::time::Instant;
 use tollgate_payment::{
     Amount, Draft, Input, Output, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment,
 };
 
 use super::invoices::Offer;
-use super::once::unless_beaten;
+use super::once::{in_time, unless_beaten};
 use super::{Cosigner, Wallet, WalletError, WalletEvent};
 use crate::Client;
 
@@ -24,28 +24,37 @@ impl Wallet {
         invoice: &str,
         offer: &Offer,
         due: Amount,
+        ordered_us: Option<u64>,
+        deadline: Instant,
     ) -> Result<Option<PaymentId>, WalletError> {
-        let (key, deadline) = (self.key.for_invoice(invoice), self.deadline());
+        let (key, owner) = (self.key.for_invoice(invoice), self.owner());
         loop {
-            let search = self.search_for_refunds(offer.timestamp_us).await?;
+            in_time(deadline)?;
+            let extent = self.catch_up_with_refunds(offer.timestamp_us, deadline).await;
             self.refuse_if_taken(invoice, &key.public().to_string()).await?;
-            search.require()?;
-            self.refuse_if_refunded(offer, due).await?;
-            let may_be_second =
-                self.holdings.epoch > 0 && self.client.may_predate_a_loss(offer.coin.coin.payment).await?;
+            let extent = extent?;
+            self.refuse_if_refunded(offer, due, extent, deadline).await?;
+            let loss_us = extent.last_loss_us.0 as u64;
+            let may_be_second = match ordered_us {
+                _ if loss_us == 0 => false,
+                _ if offer.timestamp_us.is_some_and(|paid_us| paid_us <= loss_us) => true,
+                Some(ordered_us) => ordered_us <= loss_us,
+                None => return Err(WalletError::NoOrderTime),
+            };
 
             // They make the receipt a rival of every other, and of the offer's refunds.
-            let trail = &self.holdings.trail;
-            let mut inputs =
-                Vec::from_iter(trail.head().into_iter().chain(trail.refund_anchor(offer.first_coin)));
+            let books = &self.holdings.books;
+            let mut inputs = Vec::from_iter(
+                books.head(owner).into_iter().chain(books.refund_anchor(offer.first_coin, owner)),
+            );
             if inputs.is_empty() {
                 let any = *self.coins().first().ok_or(WalletError::NoCoinForReceipt)?;
-                self.move_to_main_key(&[any]).await?;
+                self.move_to_main_key(&[any], deadline).await?;
                 continue;
             }
             inputs.dedup();
             inputs.extend(Some(offer.coin).filter(|it| self.coins().contains(it) && !inputs.contains(it)));
-            if let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await, deadline)? {
+            if let Some(receipt) = unless_beaten(self.send_receipt(&key, inputs).await)? {
                 return Ok(Some(receipt).filter(|_| !may_be_second));
             }
         }
@@ -54,12 +63,12 @@ impl Wallet {
     /// A receipt that a restore has lost still shows that the invoice was taken.
     async fn refuse_if_taken(&self, invoice: &str, reference: &str) -> Result<(), WalletError> {
         let holdings = &self.holdings;
-        let mut receipts = Vec::from_iter(holdings.trail.sent(reference).map(|(id, _)| *id));
+        let mut receipts = Vec::from_iter(holdings.sent_with(reference));
         // The history says so already, and this receipt only stands in for the lost ones.
         let is_replacement = self.received_for(invoice).next().is_some();
         if is_replacement {
-            receipts =
-                self.earlier(reference).await?.iter().filter(|it| it.is_on_ledger).map(|it| it.id).collect();
+            let earlier = self.earlier(reference, self.deadline()).await?;
+            receipts = earlier.iter().filter(|it| it.outputs.is_some()).map(|it| it.id).collect();
         }
         receipts.retain(|id| !holdings.failed_receipts.contains(id));
         if !receipts.is_empty() && receipts.iter().all(|id| holdings.interrupted_receipts.contains(id)) {
@@ -72,16 +81,15 @@ impl Wallet {
     }
 
     /// Moves those of the coins that are at invoices' keys, and says whether there were any.
-    pub(super) async fn move_to_main_key(&mut self, coins: &[Input]) -> Result<bool, WalletError> {
-        let with_key = |event: &WalletEvent| match event {
-            WalletEvent::Received { coin, invoice: Some(invoice) } => Some((*coin, invoice.clone())),
-            _ => None,
-        };
-        let known = self.history().iter().filter_map(with_key).chain(self.holdings.offered.clone());
-        let elsewhere = HashMap::<_, _>::from_iter(
-            known.filter(|(it, _)| it.owner != self.owner() && coins.contains(it)),
-        );
+    pub(super) async fn move_to_main_key(
+        &mut self,
+        coins: &[Input],
+        deadline: Instant,
+    ) -> Result<bool, WalletError> {
+        let mut elsewhere = self.invoice_coins();
+        elsewhere.retain(|it, _| coins.contains(it));
         for (coin, invoice) in &elsewhere {
+            in_time(deadline)?;
             match self.send_receipt(&self.key.for_invoice(invoice), vec![*coin]).await {
                 // This is no call of `receive`, so it must not take an invoice that is still open.
                 Ok(receipt) => _ = self.holdings.failed_receipts.insert(receipt),
@@ -135,16 +143,14 @@ impl Wallet {
         }
     }
 
-    /// Without the feed, only the ledger can say that a receipt which was set aside has moved the anchors.
+    /// Without the index, only the ledger can say that a receipt which was set aside has moved the anchor.
     pub(super) async fn follow_accepted_receipts(&mut self, client: &Client) {
-        for text in self.holdings.set_aside.clone() {
-            if let Some(signed) = hex::decode(&text).ok().and_then(|it| SignedPayment::decode(it.into()).ok())
-                && client.is_accepted(signed.id()).await == Ok(true)
-            {
-                let (keys, receipt) = (self.keys(), signed.payment());
-                self.holdings.trail.note_own(&keys, receipt);
-                self.holdings.set_aside.retain(|it| *it != text);
-            }
+        let decode = |text| SignedPayment::decode(hex::decode(text).ok()?.into()).ok();
+        let receipts = Vec::from_iter(self.holdings.set_aside.iter().filter_map(decode));
+        let answers = join_all(receipts.iter().map(|it| client.is_accepted(it.id()))).await;
+        for (signed, _) in receipts.iter().zip(answers).filter(|(_, answer)| *answer == Ok(true)) {
+            self.follow(signed.payment());
+            self.holdings.note_sent(signed.payment().reference(), signed.id());
         }
     }
 }

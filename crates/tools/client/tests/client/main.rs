@@ -3,9 +3,11 @@
 mod balance;
 mod calls;
 mod narrow_link;
+mod old_folders;
 mod outage;
 mod restore;
 mod routing;
+mod stub_index;
 mod sweep;
 mod wallet;
 
@@ -13,12 +15,11 @@ use std::collections::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_client::{Client, Endpoint, Error, Timeouts};
-use tollgate_feed::{Accepted, FeedBatch, FeedCursor, FeedError, FeedPlace, FeedRequest, IdRange};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
 
@@ -55,8 +56,6 @@ struct StubLedger {
     /// In the order of their acceptance.
     records: Vec<SignedPayment>,
     epoch: u32,
-    /// How many payments the last restore kept.
-    cut: u64,
     /// The payments that a restore has dropped.
     lost: HashSet<PaymentId>,
     unspent: HashMap<CoinId, Output>,
@@ -64,9 +63,13 @@ struct StubLedger {
     time: u32,
     /// The shard's watermark is at least this.
     idle_until_us: u64,
-    /// How many calls have read the feed from its beginning, in this epoch.
-    reads_from_the_beginning: usize,
-    is_feed_down: bool,
+    /// How many payments the last restore kept.
+    cut: u64,
+    is_index_down: bool,
+    /// The index began from an export at this timestamp.
+    index_start_us: u64,
+    /// How many entries the index has given out.
+    entries_read: usize,
     /// A restore may have lost any ID.
     is_all_a_hole: bool,
     /// The URL of the leader for each first byte of an ID.
@@ -106,42 +109,6 @@ impl StubLedger {
 
     fn watermark_us(&self) -> u64 {
         self.idle_until_us.max(self.records.len() as u64)
-    }
-
-    /// The next batch of a feed with one shard.
-    fn feed(&self, cursor: &FeedCursor) -> Result<FeedBatch, FeedError> {
-        if self.is_feed_down {
-            return Err(FeedError::Denied("it is down".into()));
-        }
-        let (epoch, end) = (self.epoch, self.records.len() as u64);
-        let Some(&before) = cursor.places().find(|place| !place.is_ended) else {
-            let origin = FeedPlace {
-                epoch,
-                range: IdRange::ALL,
-                position: 0,
-                serial: 0,
-                watermark: 0,
-                is_ended: false,
-            };
-            let place =
-                cursor.places().next().map_or(origin, |&ended| FeedPlace { epoch, is_ended: false, ..ended });
-            return Ok(FeedBatch::Epoch { ledger: ledger().id, places: vec![place], issued_in: None });
-        };
-        if before.epoch < epoch && before.position > self.cut {
-            return Err(FeedError::RolledBack("it was cut".into()));
-        }
-        let accepted = |(timestamp, it): (u64, &SignedPayment)| Accepted {
-            id: it.id(),
-            serial: 0,
-            timestamp,
-            signed: it.bytes().clone(),
-        };
-        let is_ended = before.epoch < epoch;
-        Ok(FeedBatch::Stream {
-            before,
-            payments: (1..).zip(&self.records).skip(before.position as usize).map(accepted).collect(),
-            after: vec![FeedPlace { position: end, watermark: self.watermark_us(), is_ended, ..before }],
-        })
     }
 
     fn submit(&mut self, signed: SignedPayment) -> Verdict {
@@ -206,10 +173,6 @@ impl Service for StubNode {
         ledger()
     }
 
-    fn last_lost_expiry(&self) -> Expiry {
-        self.ledger_state.lock().lost.iter().map(PaymentId::expiry).max().unwrap_or_default()
-    }
-
     fn leaders(&self) -> Vec<(u32, Option<String>)> {
         (0..).step_by(1 << 24).zip(self.grid().1).collect()
     }
@@ -221,19 +184,6 @@ impl Service for StubNode {
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         token
             .map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Admin.into() }), |_| Err(Denied::Unknown))
-    }
-
-    fn feed(
-        self: Arc<Self>,
-        _: ClientId,
-        request: FeedRequest,
-    ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
-        self.ledger_state.lock().reads_from_the_beginning += usize::from(request.cursor.epoch().is_none());
-        Box::pin(futures::stream::try_unfold((self, request.cursor), |(node, mut cursor)| async {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            let batch = node.ledger_state.lock().feed(&cursor)?;
-            cursor.apply(&batch).map(|()| Some((batch, (node, cursor))))
-        }))
     }
 
     fn watermark(&self, _: Caller, _: PaymentId) -> BoxFuture<'_, Option<tollgate_api::Watermark>> {

@@ -1,4 +1,4 @@
-//! Wallets that cannot read the feed.
+//! Wallets that cannot ask the index.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_client::index::refund_reference;
@@ -12,48 +12,48 @@ fn request(name: &str) -> PaymentRequest {
 }
 
 #[tokio::test]
-async fn one_copy_goes_on_without_the_feed_and_the_other_waits_for_it() {
+async fn one_copy_goes_on_without_the_index_and_the_other_waits_for_it() {
     let cluster = StubCluster::default();
     let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
     wallet.search().await.unwrap();
     let backup = copy_of(&folder);
-    let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
-    cluster.0.lock().is_feed_down = true;
+    let mut copy = cluster.open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+    cluster.0.lock().is_index_down = true;
 
     for name in ["a", "b"] {
         wallet.pay_request(&request(name), None).await.unwrap();
         assert!(matches!(wallet.pay_request(&request(name), None).await, Err(WalletError::AlreadyPaid(_))));
         let [first, second] = [(); 2].map(|()| sale(&cluster, wallet.owner(), name));
-        let blind = wallet.receive(first.coin, first.amount, Some(name), None).await;
+        let blind = wallet.receive(first.coin, first.amount, Some(name), None, None).await;
         assert!(matches!(blind, Err(WalletError::NotKnown(_))), "another program may have refunded it");
-        let again = copy.receive(second.coin, second.amount, Some(name), None).await;
+        let again = copy.receive(second.coin, second.amount, Some(name), None, None).await;
         assert!(matches!(again, Err(WalletError::NotKnown(_))));
         let refund = wallet.refund(second.coin.payment, None, None).await;
         assert!(matches!(refund, Err(WalletError::NotKnown(_))), "another program may have made one");
         assert!(matches!(copy.refund(second.coin.payment, None, None).await, Err(WalletError::NotKnown(_))));
         assert!(matches!(copy.pay_request(&request(name), None).await, Err(WalletError::NotKnown(_))));
     }
-    cluster.0.lock().is_feed_down = false;
+    cluster.0.lock().is_index_down = false;
     assert!(matches!(copy.pay_request(&request("b"), None).await, Err(WalletError::AlreadyPaid(_))));
 }
 
 #[tokio::test]
-async fn after_a_restore_a_wallet_needs_the_feed_once() {
+async fn after_a_restore_a_wallet_needs_the_index_once() {
     let cluster = StubCluster::default();
     let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
     wallet.search().await.unwrap();
     cluster.restore(1);
-    cluster.0.lock().is_feed_down = true;
+    cluster.0.lock().is_index_down = true;
     assert!(matches!(wallet.pay_request(&request("a"), None).await, Err(WalletError::NotKnown(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn copies_do_nothing_twice_while_the_feed_comes_and_goes() {
+async fn copies_do_nothing_twice_while_the_index_comes_and_goes() {
     let done_blind: usize = futures::future::join_all((0..12).map(random_commands)).await.iter().sum();
     assert!(done_blind > 20, "{done_blind}");
 }
 
-/// Returns how many things were done while the feed was down.
+/// Returns how many things were done while the index was down.
 async fn random_commands(seed: u64) -> usize {
     let (cluster, mut random) = (StubCluster::default(), StdRng::seed_from_u64(seed));
     let (folder, wallet) = wallet_with(&cluster, &[60, 30]).await;
@@ -67,13 +67,14 @@ async fn random_commands(seed: u64) -> usize {
         }
         let (coin, invoice) = &sales[random.random_range(sales.len().saturating_sub(3)..sales.len())];
         let (turn, is_blind) = (random.random_range(0..6_usize).saturating_sub(3), random.random_bool(0.7));
-        cluster.0.lock().is_feed_down = is_blind;
-        let mut wallet = Wallet::open(folders[turn].path(), client.clone()).await.unwrap();
+        cluster.0.lock().is_index_down = is_blind;
+        let mut wallet = cluster.open(folders[turn].path(), client.clone()).await.unwrap();
         let is_done = match random.random_range(0..9) {
             0 | 1 => wallet.pay_request(&request(&name), None).await.is_ok(),
             2 | 3 => wallet.refund(coin.coin.payment, Amount::new(60), None).await.is_ok(),
             4 | 5 => {
-                let is_taken = wallet.receive(coin.coin, coin.amount, Some(invoice), None).await.is_ok();
+                let is_taken =
+                    wallet.receive(coin.coin, coin.amount, Some(invoice), None, None).await.is_ok();
                 let refund = refund_reference(coin.coin.payment);
                 let is_refunded = references(&cluster).contains(&refund.into_bytes());
                 assert!(
@@ -109,23 +110,23 @@ fn references(cluster: &StubCluster) -> Vec<Vec<u8>> {
 }
 
 #[tokio::test]
-async fn a_killed_receive_does_not_stop_a_wallet_that_lacks_the_feed() {
+async fn a_killed_receive_does_not_stop_a_wallet_that_lacks_the_index() {
     let cluster = StubCluster::default();
     let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
     wallet.search().await.unwrap();
     let (killed, coin) = (copy_of(&folder), sale(&cluster, wallet.owner(), "a"));
-    wallet.receive(coin.coin, coin.amount, Some("a"), None).await.unwrap();
-    cluster.0.lock().is_feed_down = true;
+    wallet.receive(coin.coin, coin.amount, Some("a"), None, None).await.unwrap();
+    cluster.0.lock().is_index_down = true;
 
     let (path, receipt) =
         (killed.path().join(format!("{}.json", ledger().id)), cluster.0.lock().records.last().cloned());
     let in_doubt = format!(r#""in_doubt": "{}""#, hex::encode(receipt.unwrap().bytes()));
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(r#""in_doubt": """#, &in_doubt))
         .unwrap();
-    let mut wallet = Wallet::open(killed.path(), client(&[cluster.healthy().await])).await.unwrap();
+    let mut wallet = cluster.open(killed.path(), client(&[cluster.healthy().await])).await.unwrap();
     wallet.pay_request(&request("b"), None).await.unwrap();
     assert!(matches!(
-        wallet.receive(coin.coin, coin.amount, Some("a"), None).await,
+        wallet.receive(coin.coin, coin.amount, Some("a"), None, None).await,
         Err(WalletError::Interrupted)
     ));
 }
@@ -142,11 +143,11 @@ async fn nothing_is_received_while_another_programs_refund_may_be_out_of_sight()
         let shop = read_key(&folder.path().join("key")).unwrap();
         assert_eq!(cluster.0.lock().submit(refund.sign(&ledger(), &[&shop]).unwrap()), Verdict::Accepted);
 
-        cluster.0.lock().is_feed_down = true;
-        let blind = wallet.receive(paid.coin, paid.amount, invoice, None).await;
+        cluster.0.lock().is_index_down = true;
+        let blind = wallet.receive(paid.coin, paid.amount, invoice, None, None).await;
         assert!(matches!(blind, Err(WalletError::NotKnown(_))), "{blind:?}");
-        cluster.0.lock().is_feed_down = false;
-        let seeing = wallet.receive(paid.coin, paid.amount, invoice, None).await;
+        cluster.0.lock().is_index_down = false;
+        let seeing = wallet.receive(paid.coin, paid.amount, invoice, None, None).await;
         assert!(matches!(seeing, Err(WalletError::Refunded { left: 0, .. })), "{seeing:?}");
     }
 }
@@ -156,10 +157,41 @@ async fn a_coin_that_cannot_be_received_yet_can_be_spent_and_is_received_later()
     let cluster = StubCluster::default();
     let (_folder, mut wallet) = wallet_with(&cluster, &[1]).await;
     let Input { coin, amount, .. } = sale(&cluster, wallet.owner(), "");
-    cluster.0.lock().is_feed_down = true;
-    assert!(matches!(wallet.receive(coin, amount, None, None).await, Err(WalletError::NotKnown(_))));
+    cluster.0.lock().is_index_down = true;
+    assert!(matches!(wallet.receive(coin, amount, None, None, None).await, Err(WalletError::NotKnown(_))));
     wallet.pay(&[output(key(7).public(), 101)], b"").await.unwrap();
-    cluster.0.lock().is_feed_down = false;
-    wallet.receive(coin, amount, None, None).await.unwrap();
-    wallet.receive(coin, amount, None, None).await.unwrap_err();
+    cluster.0.lock().is_index_down = false;
+    wallet.receive(coin, amount, None, None, None).await.unwrap();
+    wallet.receive(coin, amount, None, None, None).await.unwrap_err();
+}
+
+async fn with_a_mint(cluster: &StubCluster, folder: &tempfile::TempDir) -> Wallet {
+    let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await]), None).await.unwrap();
+    wallet.mint(&issuer(), output(wallet.owner(), 100)).await.unwrap();
+    wallet
+}
+
+#[tokio::test]
+async fn with_no_index_only_the_folder_that_made_the_key_begins_to_pay_requests() {
+    let cluster = StubCluster::default();
+    let folder = tempfile::TempDir::new().unwrap();
+    Wallet::create(folder.path()).unwrap();
+    let empty = copy_of(&folder);
+    let (mut wallet, mut stranger) =
+        (with_a_mint(&cluster, &folder).await, with_a_mint(&cluster, &empty).await);
+    wallet.acknowledge().unwrap();
+    let backup = copy_of(&folder);
+    let mut twin = with_a_mint(&cluster, &backup).await;
+    for name in ["a", "b"] {
+        wallet.pay_request(&request(name), None).await.unwrap();
+        for copy in [&mut stranger, &mut twin] {
+            let refusal = copy.pay_request(&request(name), None).await.unwrap_err().to_string();
+            assert!(refusal.contains("not known") && refusal.contains("--index"), "{refusal}");
+        }
+    }
+
+    drop(wallet);
+    std::fs::remove_file(folder.path().join(format!("{}.json", ledger().id))).unwrap();
+    let forgetful = with_a_mint(&cluster, &folder).await.pay_request(&request("a"), None).await;
+    assert!(matches!(forgetful, Err(WalletError::NotKnown(_))), "{forgetful:?}");
 }

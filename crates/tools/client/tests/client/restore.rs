@@ -1,7 +1,7 @@
 //! Clients of a ledger that has been restored without its last payments.
 
 use futures::stream;
-use tollgate_client::wallet::{Search, Wallet, WalletError};
+use tollgate_client::wallet::{Search, WalletError};
 use tollgate_client::{CoinState, FoundPayment, PaymentState, SweepError};
 
 use super::*;
@@ -23,7 +23,7 @@ async fn a_wallet_drops_the_coins_of_lost_payments_and_regains_their_inputs() {
 
         cluster.restore(1);
         assert!(matches!(
-            wallet.receive(gift.coin, gift.amount, None, None).await,
+            wallet.receive(gift.coin, gift.amount, None, None, None).await,
             Err(WalletError::LostCoin)
         ));
         assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 100));
@@ -44,12 +44,12 @@ async fn a_wallet_that_spends_a_lost_coin_says_so_and_then_does_without_it() {
 
     let client = client(&[cluster.healthy().await]);
     client.ledger().await.and(client.expiry().await).unwrap();
-    let mut wallet = Wallet::open(folder.path(), client.with_deadline(PATIENCE)).await.unwrap();
+    let mut wallet = cluster.open(folder.path(), client.with_deadline(PATIENCE)).await.unwrap();
     let Err(WalletError::InDoubt(id, _)) = wallet.pay(&payee, b"").await else { panic!() };
     drop(wallet);
 
     cluster.0.lock().time = id.expiry().0 + 1;
-    let mut wallet = Wallet::open(folder.path(), client).await.unwrap();
+    let mut wallet = cluster.open(folder.path(), client).await.unwrap();
     assert!(matches!(wallet.resume().await, Err(WalletError::Expired(_))));
     wallet.pay(&payee, b"").await.unwrap();
     assert_eq!(wallet.balance(), 70);
@@ -62,7 +62,7 @@ async fn a_lost_payment_can_be_sent_again_until_it_expires_and_is_never_called_e
     let lost = wallet.pay(&[output(key(5).public(), 30)], b"").await.unwrap();
     drop(wallet);
     let client = client(&[cluster.healthy().await]);
-    let resume = async || Wallet::open(folder.path(), client.clone()).await.unwrap().resume().await;
+    let resume = async || cluster.open(folder.path(), client.clone()).await.unwrap().resume().await;
     for for_good in [false, true] {
         cluster.restore(1);
         cluster.0.lock().time = lost.expiry().0 + u32::from(for_good);
@@ -99,7 +99,7 @@ async fn the_payment_that_replaces_a_lost_one_is_not_to_be_refunded() {
     let cluster = StubCluster::default();
     let (_folder, mut wallet) = wallet_with(&cluster, &[1]).await;
     let owner = wallet.owner();
-    let mut receive = async |it: Input| wallet.receive(it.coin, it.amount, Some("a"), None).await;
+    let mut receive = async |it: Input| wallet.receive(it.coin, it.amount, Some("a"), None, None).await;
     let lost = sale(&cluster, owner, "a");
     receive(lost).await.unwrap();
     cluster.restore(1);
@@ -121,7 +121,6 @@ async fn a_search_that_had_not_passed_the_cut_goes_on_into_the_next_epoch() {
     cluster.give(wallet.owner(), &[7]);
     cluster.restore(2);
     assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 107));
-    assert_eq!(cluster.0.lock().reads_from_the_beginning, 0);
 }
 
 #[tokio::test]
@@ -153,7 +152,7 @@ async fn a_copy_waits_for_a_refund_that_was_lost_in_a_shard_that_it_never_saw() 
     let (paid, backup) = (sale(&cluster, wallet.owner(), "a").coin.payment, crate::wallet::copy_of(&folder));
     wallet.refund(paid, None, None).await.unwrap();
     cluster.restore(3);
-    let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+    let mut copy = cluster.open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
     assert!(matches!(copy.refund(paid, None, None).await, Err(WalletError::JustRestored)));
 }
 
@@ -172,7 +171,7 @@ async fn no_copy_pays_a_request_while_a_lost_payment_of_it_can_return() {
         let lost = cluster.0.lock().records.last().cloned().unwrap();
         cluster.restore(2);
 
-        let mut copy = Wallet::open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+        let mut copy = cluster.open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
         let early = copy.pay_request(&request, None).await;
         assert!(matches!(early, Err(WalletError::JustRestored)), "{early:?}");
         let expiry = lost.id().expiry();
@@ -180,27 +179,14 @@ async fn no_copy_pays_a_request_while_a_lost_payment_of_it_can_return() {
             assert_eq!(cluster.0.lock().submit(lost), Verdict::Accepted);
         }
         cluster.pass(expiry);
-        cluster.0.lock().is_feed_down = true;
+        cluster.0.lock().is_index_down = true;
         let blind = copy.pay_request(&request, None).await;
         assert!(matches!(blind, Err(WalletError::NotKnown(_))), "{blind:?}");
-        cluster.0.lock().is_feed_down = false;
+        cluster.0.lock().is_index_down = false;
         let late = copy.pay_request(&request, None).await;
         assert!(
             matches!((returns, &late), (true, Err(WalletError::AlreadyPaid(_))) | (false, Ok(_))),
             "{late:?}"
         );
     }
-}
-
-#[tokio::test]
-async fn a_node_that_lacks_the_call_does_not_rule_out_a_cover() {
-    let (old, listener) = listen().await;
-    let incoming = tonic::transport::server::TcpIncoming::from(listener);
-    let without_calls = tonic::transport::Server::builder().add_routes(tonic::service::Routes::default());
-    tokio::spawn(without_calls.serve_with_incoming(incoming));
-    let (id, new) = (mint(0, vec![output(key(1).public(), 1)]).id(), StubCluster::default().healthy().await);
-
-    let alone = client(std::slice::from_ref(&old)).with_deadline(PATIENCE).may_have_covered_refund(id).await;
-    assert!(matches!(alone, Err(Error::Unavailable(_))), "{alone:?}");
-    assert_eq!(client(&[old, new]).may_have_covered_refund(id).await, Ok(false));
 }

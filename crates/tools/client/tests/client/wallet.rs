@@ -8,9 +8,9 @@ use super::*;
 pub async fn wallet_with(cluster: &StubCluster, amounts: &[u64]) -> (TempDir, Wallet) {
     let folder = TempDir::new().unwrap();
     let owner = Wallet::create(folder.path()).unwrap().0;
-    let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+    let mut wallet = cluster.open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
     for coin in cluster.give(owner, amounts) {
-        wallet.receive(coin.coin, coin.amount, None, None).await.unwrap();
+        wallet.receive(coin.coin, coin.amount, None, None, None).await.unwrap();
     }
     (folder, wallet)
 }
@@ -27,10 +27,13 @@ async fn money_is_minted_paid_received_and_redeemed() {
 
     let [paid, change] = [0, 1].map(|index| payment.spend(index));
     for (coin, amount) in [(change.coin, change.amount), (paid.coin, change.amount)] {
-        assert!(matches!(bob.receive(coin, amount, None, None).await, Err(WalletError::SpentOrMissing)));
+        assert!(matches!(
+            bob.receive(coin, amount, None, None, None).await,
+            Err(WalletError::SpentOrMissing)
+        ));
     }
-    bob.receive(paid.coin, paid.amount, None, None).await.unwrap();
-    assert!(matches!(bob.receive(paid.coin, paid.amount, None, None).await, Err(WalletError::NotNew)));
+    bob.receive(paid.coin, paid.amount, None, None, None).await.unwrap();
+    assert!(matches!(bob.receive(paid.coin, paid.amount, None, None, None).await, Err(WalletError::NotNew)));
     assert_eq!(bob.balance(), 106);
 
     let amount = Amount::new(100).unwrap();
@@ -38,7 +41,7 @@ async fn money_is_minted_paid_received_and_redeemed() {
     bob.redeem(&issuer(), amount).await.unwrap();
     assert_eq!(bob.balance(), 6);
     assert!(matches!(
-        bob.receive(paid.coin, paid.amount, None, None).await,
+        bob.receive(paid.coin, paid.amount, None, None, None).await,
         Err(WalletError::SpentOrMissing)
     ));
 }
@@ -57,13 +60,13 @@ async fn a_payment_in_doubt_survives_a_restart_and_is_made_once() {
         client_in_trouble.ledger().await.unwrap();
         client_in_trouble.expiry().await.unwrap();
         let mut wallet =
-            Wallet::open(folder.path(), client_in_trouble.with_deadline(PATIENCE / 2)).await.unwrap();
+            cluster.open(folder.path(), client_in_trouble.with_deadline(PATIENCE / 2)).await.unwrap();
         let Err(WalletError::InDoubt(id, _)) = wallet.pay(&payee, b"").await else { panic!() };
         drop(wallet);
 
-        let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+        let mut wallet = cluster.open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
         assert!(matches!(wallet.pay(&payee, b"").await, Err(WalletError::InDoubt(..))));
-        let change = wallet.receive(id.coin(1), Amount::new(70).unwrap(), None, None).await;
+        let change = wallet.receive(id.coin(1), Amount::new(70).unwrap(), None, None, None).await;
         assert!(matches!(
             (arrives, change),
             (true, Err(WalletError::NotNew)) | (false, Err(WalletError::NoSuchCoin))
@@ -80,13 +83,13 @@ async fn a_mint_in_doubt_that_is_resumed_after_its_expiry_is_never_signed_again(
         let (folder, _) = wallet_with(&cluster, &[1]).await;
         let silent = move |_| if arrives { StubAction::ActSilently } else { StubAction::Ignore };
         let in_trouble = client(&[cluster.endpoint(silent).await]).with_deadline(2 * PATIENCE);
-        let mut wallet = Wallet::open(folder.path(), in_trouble).await.unwrap();
+        let mut wallet = cluster.open(folder.path(), in_trouble).await.unwrap();
         let outcome = wallet.mint(&issuer(), output(wallet.owner(), 100)).await;
         let Err(WalletError::InDoubt(id, _)) = outcome else { panic!("{outcome:?}") };
         drop(wallet);
         cluster.0.lock().time = id.expiry().0 + 86_400;
 
-        let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+        let mut wallet = cluster.open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
         match (arrives, wallet.resume().await) {
             (true, Ok(Some(mint))) => assert_eq!((mint.id(), wallet.balance()), (id, 101)),
             (false, Err(WalletError::Expired(expired))) => assert_eq!((expired, wallet.balance()), (id, 1)),
@@ -112,9 +115,57 @@ async fn a_coin_that_was_spent_elsewhere_is_dropped_and_another_used() {
     cluster.spend_elsewhere(wallet.coins()[0]);
     cluster.spend_elsewhere(wallet.coins()[2]);
     wallet.pay(&[output(key(5).public(), 10)], b"").await.unwrap();
-    assert_eq!(wallet.balance(), 110);
-    wallet.refresh().await.unwrap();
     assert_eq!(wallet.balance(), 40);
+    cluster.spend_elsewhere(wallet.coins()[0]);
+    wallet.refresh().await.unwrap();
+    assert_eq!(wallet.balance(), 0);
+}
+
+#[tokio::test]
+async fn a_stale_wallet_keeps_its_deadline() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[1000]).await;
+    let gone = cluster.give(wallet.owner(), &[1; 2000]);
+    wallet.search().await.unwrap();
+    drop(wallet);
+    gone.into_iter().for_each(|coin| cluster.spend_elsewhere(coin));
+
+    let client = client(&[cluster.healthy().await]).with_deadline(5 * PATIENCE);
+    let mut wallet = Wallet::open(folder.path(), client, None).await.unwrap();
+    let payee = [output(key(5).public(), 1)];
+    tokio::time::timeout(6 * PATIENCE, wallet.pay(&payee, b"")).await.unwrap().unwrap();
+    assert_eq!(wallet.balance(), 999);
+}
+
+#[tokio::test]
+async fn a_wallet_reads_only_its_own_new_payments() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[1, 2]).await;
+    for _ in 0..3 {
+        cluster.give(key(5).public(), &[1]);
+        cluster.give(wallet.owner(), &[1]);
+        wallet.search().await.unwrap();
+    }
+    assert_eq!((wallet.balance(), cluster.0.lock().entries_read), (6, 4));
+}
+
+#[tokio::test]
+async fn an_index_that_began_from_an_export_serves_every_balance_but_only_a_newer_keys_requests() {
+    let cluster = StubCluster::default();
+    let request = PaymentRequest::new(ledger().id, Address(key(5).public()), Amount::new(3), "a").unwrap();
+    let folder = TempDir::new().unwrap();
+    Wallet::create(folder.path()).unwrap();
+    let two_hours_ago = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(7200);
+    cluster.0.lock().index_start_us = two_hours_ago.as_micros() as u64;
+    cluster.give(Wallet::address(folder.path()).unwrap().0, &[10]);
+
+    let undated = copy_of(&folder);
+    fs::remove_file(undated.path().join("birth")).unwrap();
+    let mut wallet = cluster.open(undated.path(), client(&[cluster.healthy().await])).await.unwrap();
+    assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 10));
+    assert!(matches!(wallet.pay_request(&request, None).await, Err(WalletError::IndexBeganLater)));
+    let mut wallet = cluster.open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+    wallet.pay_request(&request, None).await.unwrap();
 }
 
 #[tokio::test]
@@ -124,9 +175,9 @@ async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
     let modes = fs::read_dir(&folder)
         .unwrap()
         .map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777);
-    assert_eq!(Vec::from_iter(modes), [0o600; 2]);
+    assert_eq!(Vec::from_iter(modes), [0o600; 3]);
 
-    let second = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await;
+    let second = cluster.open(folder.path(), client(&[cluster.healthy().await])).await;
     assert!(matches!(second, Err(WalletError::InUse(_))));
     assert!(Wallet::create(folder.path()).is_err());
     assert_eq!(Wallet::address(folder.path()).unwrap().0, wallet.owner());
@@ -158,7 +209,11 @@ async fn a_backup_that_has_a_receipt_in_doubt_does_not_take_its_invoice_again() 
         let coin = sale(&cluster, wallet.owner(), "a");
         drop(wallet);
         let receive = async |folder: &TempDir, client: Client| {
-            Wallet::open(folder.path(), client).await?.receive(coin.coin, coin.amount, Some("a"), None).await
+            cluster
+                .open(folder.path(), client)
+                .await?
+                .receive(coin.coin, coin.amount, Some("a"), None, None)
+                .await
         };
 
         // The node falls silent once the receipt is sent. The folder is copied then, and again when the call has failed.
@@ -198,7 +253,7 @@ async fn a_complete_search_needs_no_look_up_for_each_coin() {
     let folder = TempDir::new().unwrap();
     cluster.give(Wallet::create(folder.path()).unwrap().0, &[1; 2000]);
     let (endpoint, node) = cluster.node(|_| StubAction::Answer).await;
-    let mut wallet = Wallet::open(folder.path(), client(&[endpoint])).await.unwrap();
+    let mut wallet = cluster.open(folder.path(), client(&[endpoint])).await.unwrap();
     assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 2000));
     assert!(node.batch_sizes.lock().iter().sum::<usize>() < 2000);
 }

@@ -30,6 +30,8 @@ pub(super) struct Caller {
     pub is_owner: bool,
     /// No answer is given from a database that has not reached both this epoch and this time.
     pub needed: Moment,
+    /// No payment that a restore has lost had a later timestamp, if the node has said so.
+    pub last_loss_us: Option<u64>,
     /// From this time on, no payment that a restore has lost can be accepted again.
     pub lost_until_us: u64,
     /// A payment up to this timestamp may have a refund that an old restore has covered.
@@ -56,6 +58,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             token_sha256,
             is_owner: false,
             needed: (0, 0),
+            last_loss_us: None,
             lost_until_us: 0,
             covered_until_us: 0,
             if_unknown,
@@ -67,6 +70,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
             );
         }
         let access = caller.judge().await?;
+        caller.last_loss_us = access.last_loss_us;
         (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
         caller.lost_until_us = end_us(access.last_lost_expiry);
         caller.covered_until_us = access.covered_until.map_or(caller.lost_until_us, end_us);

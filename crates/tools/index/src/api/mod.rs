@@ -6,6 +6,7 @@ mod grants;
 mod hooks;
 mod listener;
 mod money;
+mod payer;
 pub(crate) mod replies;
 mod request;
 mod statement;
@@ -96,6 +97,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(money::get_payments))
         .routes(routes!(statement::get_statement))
         .routes(routes!(statement::get_statement_csv))
+        .routes(routes!(payer::get_payer))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))
         .routes(routes!(hooks::remove_webhook))
         .with_state(Arc::new(Api {

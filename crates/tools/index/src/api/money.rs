@@ -191,6 +191,8 @@ pub(super) struct PaymentsQuery {
     wait_for: Option<WaitFor>,
     /// While no payment matches, wait for one. An empty list counts every payment that was acked before the request.
     wait_for_match: Option<bool>,
+    /// Also list the owner's coins that each payment spent.
+    with_spent: Option<bool>,
     /// How long to wait: 10 unless given, and at most 60.
     timeout_s: Option<u64>,
 }
@@ -202,6 +204,8 @@ pub(super) struct Payments {
     next_cursor: Option<String>,
     /// If the index began from an export, it has no payment at or below this timestamp. Otherwise it is zero.
     start_us: Number,
+    /// No payment that a restore has lost had a later timestamp. It is zero if none was lost.
+    last_loss_us: Number,
     /// A payment that a restore has lost may yet be accepted again, while `complete_until_us` is below this.
     lost_until_us: Number,
     /// A payment up to this timestamp may have a refund that no list shows. It is zero unless an earlier release has covered coins.
@@ -252,10 +256,12 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
         if has_waited {
             caller.judge().await?;
         }
-        let payments = entries.iter().take(limit as usize).map(Payment::from).collect();
+        let show = |entry| Payment::listed(entry, query.with_spent == Some(true));
+        let payments = entries.iter().take(limit as usize).map(show).collect();
         return Ok(Json(Payments {
             payments,
             next_cursor,
+            last_loss_us: caller.last_loss_us.unwrap_or(caller.lost_until_us).into(),
             start_us: state.start_us.into(),
             lost_until_us: caller.lost_until_us.into(),
             covered_until_us: caller.covered_until_us.into(),

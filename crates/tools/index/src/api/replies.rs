@@ -84,9 +84,18 @@ pub(crate) struct Payment {
     counterparties: Vec<Address>,
     /// The owner's coins that the payment made. They may have been spent since.
     coins: Vec<Coin>,
+    /// The owner's coins that it spent, if `with_spent` was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spent: Option<Vec<Coin>>,
     /// The owner's balance after it. A webhook has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     balance: Option<Number>,
+}
+
+impl Payment {
+    pub(super) fn listed(entry: &Entry, with_spent: bool) -> Self {
+        Self { spent: with_spent.then(|| entry.posting.spent().map(Coin::from).collect()), ..entry.into() }
+    }
 }
 
 impl From<&Posting> for Payment {
@@ -103,6 +112,7 @@ impl From<&Posting> for Payment {
             reference_hex: hex::encode(&posting.reference),
             counterparties: posting.counterparties.iter().copied().map(Address).collect(),
             coins: posting.made().map(Coin::from).collect(),
+            spent: None,
             balance: None,
         }
     }

@@ -5,11 +5,10 @@ use axum::http::{StatusCode, request::Parts};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use tollgate_api::ApiError;
+use tollgate_client::index::read_time;
 use tollgate_export::show_time;
 use tollgate_index_store::State;
 use utoipa::ToSchema;
-
-use crate::read_time;
 
 const DEFAULT_LIMIT: u32 = 100;
 pub(super) const MAX_LIMIT: u32 = 1000;

@@ -1,7 +1,7 @@
 //! Copies and backups of a shop's wallet and a customer's run random commands at once. Some are killed, and the ledger is
 //! restored halfway. Every answer is checked against the feed. `TOLLGATE_WALLET_SEED` chooses other commands.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
@@ -34,11 +34,12 @@ struct Run {
     random: StdRng,
     shop: SecretKey,
     bob: PublicKey,
-    requests: Vec<String>,
+    /// Each with the time of its order.
+    requests: Vec<(String, u64)>,
     /// The whole feed, in the order of its timestamps.
     ledger: Vec<Payment>,
-    /// For each invoice that `receive` has succeeded for, its last receipt.
-    taken: HashMap<usize, PaymentId>,
+    /// The invoices that `receive` has succeeded for.
+    taken: HashSet<usize>,
     /// The payments that the restore has lost, once it has happened.
     lost: Option<Vec<Payment>>,
 }
@@ -46,7 +47,7 @@ struct Run {
 #[tokio::test(flavor = "multi_thread")]
 async fn copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_restore() {
     let seed = std::env::var("TOLLGATE_WALLET_SEED").map_or(1, |it| it.parse().unwrap());
-    let mut cluster = TestCluster::start_as(spec(1)).await;
+    let mut cluster = TestCluster::start_as(spec(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
     for name in [&COPIES[..], &BACKUPS].concat().into_iter().filter(|name| name.contains('-')) {
         if is_shop(name) { &shop } else { &bob }.copy(name, "");
@@ -57,7 +58,7 @@ async fn copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_rest
         bob: bob.key().public(),
         requests: Vec::new(),
         ledger: read_feed(&cluster).await,
-        taken: HashMap::new(),
+        taken: HashSet::new(),
         lost: None,
     };
     run.rounds(&cluster, 12).await;
@@ -67,12 +68,11 @@ async fn copies_of_a_wallet_agree_with_the_feed_through_kills_backups_and_a_rest
 
     let before = std::mem::replace(&mut run.ledger, read_feed(&cluster).await);
     let lost = Vec::from_iter(before.into_iter().filter(|it| !run.ledger.contains(it)));
-    // The ledger has forgotten these invoices, so a copy that never saw their receipts may take them.
-    run.taken.retain(|_, receipt| lost.iter().all(|it| it.id() != *receipt));
     run.lost = Some(lost);
     for name in [&COPIES[..], &BACKUPS].concat() {
         WalletCli { cluster: &cluster, name }.run("balance --deadline 90");
     }
+    after_the_loss(&cluster).await;
     run.rounds(&cluster, 8).await;
     assert!(!run.taken.is_empty());
 }
@@ -82,7 +82,7 @@ impl Run {
         for round in 0..count {
             if round % 2 == 0 {
                 let ask = format!("address --invoice {} --due {DUE}", self.requests.len());
-                self.requests.push(WalletCli { cluster, name: "shop" }.address(&ask));
+                self.requests.push((WalletCli { cluster, name: "shop" }.address(&ask), now()));
             }
             self.round(cluster).await;
         }
@@ -142,10 +142,11 @@ impl Run {
         match step {
             Step::Balance => "balance".into(),
             Step::Resume => "resume".into(),
-            Step::Pay(invoice) => format!("pay {}", self.requests[invoice]),
+            Step::Pay(invoice) => format!("pay {}", self.requests[invoice].0),
             Step::PayAgain(invoice) => format!("pay {shop} {} --reference {invoice}", DUE + 1),
             Step::Receive(invoice, sale, paid) => {
-                format!("receive {sale}:0 {paid} --invoice {invoice} --due {DUE}")
+                let ordered = self.requests[invoice].1;
+                format!("receive {sale}:0 {paid} --invoice {invoice} --due {DUE} --ordered-at {ordered}")
             }
             Step::Refund(sale, amount) => format!("refund {sale} {amount}"),
             Step::Spend(amount) => format!("pay {bob} {amount}"),
@@ -176,7 +177,7 @@ impl Run {
                 let receipt = self.receipts(invoice).last().expect("a receipt").id();
                 let earlier = self.ledger.iter().take_while(|it| it.id() != receipt);
                 assert!(paid - self.refunded(sale, earlier) >= DUE, "a refunded payment was taken");
-                assert!(self.taken.insert(invoice, receipt).is_none(), "invoice {invoice} was taken twice");
+                assert!(self.taken.insert(invoice), "invoice {invoice} was taken twice");
             }
             (_, Some(0)) => assert!(new().any(|it| answer()["id"] == it.id().to_string()), "{}", answer()),
             (Step::Pay(invoice), _) if says("already paid") => {

@@ -1,0 +1,79 @@
+//! An index of the ledger in memory, with the routes that a wallet uses. Its pages have two payments.
+
+use std::path::Path as Folder;
+
+use axum::extract::{Path, Query, State};
+use axum::{Json, Router, http::StatusCode, routing::get};
+use serde_json::{Value, json};
+use tollgate_client::index::Index;
+use tollgate_client::wallet::{Wallet, WalletError};
+
+use super::*;
+
+impl StubCluster {
+    pub async fn open(&self, folder: &Folder, client: Client) -> Result<Wallet, WalletError> {
+        let (endpoint, listener) = listen().await;
+        let routes = Router::new()
+            .route("/v1/index", get(async || Json(json!({ "ledger": ledger().id }))))
+            .route("/v1/owners/{owner}/{route}", get(answer));
+        tokio::spawn(axum::serve(listener, routes.with_state(self.0.clone())).into_future());
+        Wallet::open(folder, client, Some(Index::new(endpoint).unwrap())).await
+    }
+}
+
+async fn answer(
+    State(ledger): State<Arc<Mutex<StubLedger>>>,
+    Path((Address(owner), route)): Path<(Address, String)>,
+    Query(query): Query<HashMap<String, String>>,
+) -> Result<Json<Value>, (StatusCode, Json<Value>)> {
+    let mut ledger = ledger.lock();
+    let number = |name| query.get(name).map(|it: &String| it.parse::<u64>().unwrap());
+    let refusal =
+        |code| (StatusCode::BAD_REQUEST, Json(json!({ "code": code, "message": code, "retry": false })));
+    if ledger.is_index_down {
+        return Err(refusal("down"));
+    }
+    if number("from").or(number("at")).is_some_and(|it| it < ledger.index_start_us) {
+        return Err(refusal("before_start"));
+    }
+    if route == "balance" {
+        return Ok(Json(json!({ "balance": "0", "coins": 0, "complete_until_us": "0" })));
+    }
+    if route == "coins" {
+        let own = ledger.unspent.iter().filter(|(_, it)| it.owner == owner);
+        let coins = Vec::from_iter(own.map(|(coin, it)| json!({ "coin": coin, "amount": it.amount })));
+        return Ok(Json(json!({ "coins": coins })));
+    }
+    // After an export, payments are dated from two hours later.
+    let offset_us = if ledger.index_start_us == 0 { 0 } else { ledger.index_start_us + 7_200_000_000 };
+    let from_us = number("cursor").or(number("from")).unwrap();
+    let all = (offset_us + 1..).zip(&ledger.records).filter(|(timestamp_us, _)| *timestamp_us >= from_us);
+    let mut own = all.filter_map(|(timestamp_us, it)| entry(owner, timestamp_us, it.payment()));
+    let (payments, next) = (Vec::from_iter(own.by_ref().take(2)), own.next());
+    ledger.entries_read += payments.len();
+    let lost_until = ledger.lost.iter().map(|it| u64::from(it.expiry().0) + 1).max();
+    Ok(Json(json!({
+        "payments": payments,
+        "next_cursor": next.map(|it| it["timestamp_us"].clone()),
+        "epoch": ledger.epoch,
+        "start_us": ledger.index_start_us.to_string(),
+        "complete_until_us": (offset_us + ledger.watermark_us()).to_string(),
+        "lost_until_us": (lost_until.unwrap_or(0) * 1_000_000).to_string(),
+        "last_loss_us": lost_until.map_or(0, |_| ledger.cut).to_string(),
+    })))
+}
+
+fn entry(owner: PublicKey, timestamp_us: u64, payment: &Payment) -> Option<Value> {
+    let (spent, payers): (Vec<_>, Vec<_>) = payment.inputs().partition(|it| it.owner == owner);
+    let (coins, payees): (Vec<_>, Vec<_>) = payment.coins().partition(|it| it.owner == owner);
+    let [taken, given] = [&spent, &coins].map(|it| it.iter().map(|coin| coin.amount.get()).sum::<u64>());
+    let (change, others) = (taken.min(given), if given > taken { payers } else { payees });
+    (taken + given > 0).then(|| {
+        json!({
+            "id": payment.id(), "kind": payment.kind(), "time": "", "timestamp_us": timestamp_us.to_string(),
+            "received": (given - change).to_string(), "sent": (taken - change).to_string(), "change": change.to_string(),
+            "reference_hex": hex::encode(payment.reference()), "coins": coins, "spent": spent,
+            "counterparties": Vec::from_iter(others.iter().map(|it| Address(it.owner))),
+        })
+    })
+}
