@@ -28,7 +28,7 @@ Normally the view has told it everything, and one question is enough. Two differ
 
 - While no shard can commit, as when two witnesses are down, an operator most needs alarms and `witness abandon`. So the operator's routes also take the older lease, from a majority of the directory's running voters. No witness confirms that one, so it can be misled if those voters' disks go back.
 - A node that is cut off from both shows no metrics. Its scrape fails, and its log has its alarms.
-- A machine that is paused together with both of its clocks may use the rest of its lease when it wakes, until its wall clock is set right. Shards still refuse the token's payments and reads. Nothing in such a machine shows that time has passed, so no lease can do better. Only asking a shard for every request would.
+- A machine that is paused together with both of its clocks may use the rest of its lease when it wakes, until its wall clock is set right. Nothing in such a machine shows that time has passed, so no lease can do better. We wrote here that shards still refuse the token's reads, and [that was wrong](../fixed-bugs/paused-node-shows-payments.md): whole payments now need a shard's answer for each request.
 - Voters that are reverted with their memory vouch as they did before the revocation. While the witnesses are silent too, a node sees exactly what it would in an outage of the witnesses before that revocation, when it must show its alarms to that token. So no rule can refuse the one and serve the other.
 - Whoever has `ca.key` can issue a node's certificate, which is trusted fully. So no check of a token binds a revoked admin who has kept that key. A node that has heard of the revocation refuses the last resorts to that token even so.
 

@@ -262,6 +262,7 @@
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
 - [Parked payments kept a very wide one out of a small node](parked-payments-keep-out-a-wide-one.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
+- [A paused node showed payments to a revoked token](paused-node-shows-payments.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [A wallet took a payment for its own, if the reference was the payer's key](payment-that-looks-like-a-receipt.md)
 - [After its machine slept, a client's payments expired](payments-expire-after-a-sleep.md)

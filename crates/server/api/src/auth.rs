@@ -89,7 +89,7 @@ impl dyn Service {
         if caller.scopes.allows(scope) { Ok(caller) } else { Err(Denied::ScopeMissing(scope)) }
     }
 
-    /// For a call that shows whole payments, which a revoked token must not see even at a node that is out of date.
+    /// For a call that no shard sees, and which a revoked token must not be answered even at a node that is out of date.
     pub(crate) fn authorize_reader(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
         // In this order, the credentials that judge the token are at least as new as those that were confirmed.
         let is_confirmed = self.are_credentials_confirmed();
@@ -97,8 +97,14 @@ impl dyn Service {
         if is_confirmed { Ok(caller) } else { Err(Denied::Unconfirmed) }
     }
 
+    /// For a call that shows whole payments. It waits for a shard's word that the token has not been revoked.
+    pub(crate) async fn confirm_reader(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
+        self.authorize_reader(token, scope)?;
+        if self.confirm_credentials().await { self.authorize(token, scope) } else { Err(Denied::Unconfirmed) }
+    }
+
     /// What the token with this hash may see of an owner. Only somebody who may see that owner is told.
-    pub(crate) fn access(
+    pub(crate) async fn access(
         &self,
         asker: Option<&str>,
         token_sha256: Option<[u8; 32]>,
@@ -106,7 +112,7 @@ impl dyn Service {
     ) -> Result<Access, Denied> {
         // In this order, the credentials that judge the token are at least as new as those that are vouched for.
         let holds_for_ms = self.grant_holds_for(token_sha256).as_millis() as u32;
-        self.authorize_reader(asker, Scope::Feed)?;
+        self.confirm_reader(asker, Scope::Feed).await?;
         let visible = self.visible_owners(asker)?;
         if !visible.is_empty() && !visible.contains(&owner) {
             return Err(Denied::OtherOwner);

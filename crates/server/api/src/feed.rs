@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream::BoxStream};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tollgate_feed::FeedRequest;
+use tollgate_feed::{FeedBatch, FeedRequest};
 use tollgate_proto::v1::{self, feed_server::Feed};
 use tollgate_topology::{ClientId, FeedShare, Scope};
 use tonic::{Request, Response, Status};
@@ -17,6 +17,9 @@ use crate::{Limits, Service, auth::bearer_token, grpc::meter, quota::Quota};
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(1);
 /// About what a node needs to follow one place of a cursor, which takes only 14 bytes to ask for.
 const BYTES_PER_PLACE: usize = 2 << 10;
+/// A shard's word covers the payments that are this much later than one which the node had before it asked. It is well below
+/// the time that `revoke` waits.
+const CONFIRMED_AHEAD_US: u64 = 1_000_000;
 
 pub(crate) struct FeedService {
     service: Arc<dyn Service>,
@@ -38,7 +41,7 @@ impl Feed for FeedService {
 
     async fn read(&self, request: Request<v1::FeedRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let token = bearer_token(request.metadata().as_ref()).map(String::from);
-        let caller = self.service.authorize_reader(token.as_deref(), Scope::Feed)?;
+        let caller = self.service.confirm_reader(token.as_deref(), Scope::Feed).await?;
         let places = request.get_ref().cursor.as_ref().map_or(0, |cursor| cursor.places.len());
         meter(&request).charge(places * BYTES_PER_PLACE)?;
         let (wants_token_owners, visible) =
@@ -56,10 +59,18 @@ impl Feed for FeedService {
             shares.ok_or_else(|| Status::resource_exhausted("this node has too many readers of the feed"))?;
 
         let (service, stopping) = (self.service.clone(), self.stopping.clone());
-        let call = (service.clone().feed(caller.client, request), service, stopping, token, shares);
+        let call = (service.clone().feed(caller.client, request), service, stopping, token, 0, shares);
         let batches = futures::stream::try_unfold(call, |mut call| async {
-            let (batches, service, stopping, token, _) = &mut call;
+            let (batches, service, stopping, token, confirmed_until_us, _) = &mut call;
             let next = stopping.run_until_cancelled(timeout(SIGN_OF_LIFE_EVERY, batches.next())).await;
+            // A payment from after the lease's end shows that this node's clocks have stood still, or are behind.
+            if let Some(Ok(Some(Ok(FeedBatch::Stream { payments, .. })))) = &next
+                && let Some(newest) = payments.last()
+                && newest.timestamp > service.lease_end_us().max(*confirmed_until_us)
+            {
+                service.confirm_reader(token.as_deref(), Scope::Feed).await?;
+                *confirmed_until_us = newest.timestamp + CONFIRMED_AHEAD_US;
+            }
             // Checked after the wait, so that a revoked credential is sent nothing more.
             service.authorize_reader(token.as_deref(), Scope::Feed)?;
             Ok(

@@ -247,7 +247,7 @@ impl Tollgate for Grpc {
         let wrong_length = |_| Status::invalid_argument("a hash and an owner are 32 bytes each");
         let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
         let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
-        Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner))?))
+        Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner)).await?))
     }
 
     async fn get_cover(&self, request: Request<v1::CoverRequest>) -> GrpcResult<v1::Cover> {

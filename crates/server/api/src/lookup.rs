@@ -22,7 +22,7 @@ impl dyn Service {
         token: Option<&str>,
         id: PaymentId,
     ) -> Result<PaymentLookup, Denied> {
-        let caller = match self.authorize_reader(token, Scope::Pay) {
+        let caller = match self.confirm_reader(token, Scope::Pay).await {
             Err(Denied::Unconfirmed) => return Ok(PaymentLookup::Unavailable(UNCONFIRMED)),
             caller => caller?,
         };

@@ -81,9 +81,19 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
-    /// Whether the node knows that it has missed no revocation. If not, it shows nobody a whole payment.
+    /// Whether the node knows that it has missed no revocation. It goes by its lease.
     fn are_credentials_confirmed(&self) -> bool {
         true
+    }
+
+    /// The same, by asking a shard now. Unlike a lease, that holds even if the machine has been paused with its clocks.
+    fn confirm_credentials(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+
+    /// Until when the credentials count as confirmed, in Unix microseconds by the node's clock.
+    fn lease_end_us(&self) -> u64 {
+        u64::MAX
     }
 
     /// The owners whose payments this token may see, in the feed or by a look-up. An empty set means all owners.

@@ -8,7 +8,8 @@
 //!
 //! | what is asked for | needs |
 //! | --- | --- |
-//! | payments, their statuses and records, the ledger's details and leaders, the feed, the audit, traces and the list of credentials | a shard's lease |
+//! | records, a call of the feed, and the index's question about a token | a shard's answer, [asked for anew](crate::lease::renew_now) |
+//! | payments and their statuses, the ledger's details and leaders, the audit, traces and the list of credentials | a shard's lease |
 //! | metrics, alarms and the status | that, or a majority that has vouched within [`LEASE`], or a signature by `ca.key` |
 //! | a command that goes through the directory | the same, and the directory judges the token again |
 //! | abandoning witnesses, or rebuilding shards | none of this, but [a signature](tollgate_pki::Challenge) by `ca.key` |

@@ -3,14 +3,19 @@
 //! `revoke` has every shard log the token's client, and then waits for [`LEASE`]. A node reads those clients from any one shard
 //! once a second, and serves tokens only for [`LEASE`] from when it asked. The shard's witnesses confirm that read, so no old
 //! disk can hide a revocation. It needs no directory, and a node that reaches no shard has no payment to make anyway.
+//!
+//! A machine that is paused with its clocks wakes with its lease. So whole payments are shown only after [`renew_now`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 use tollgate_directory::View;
 use tollgate_lane::{Op, Read, ShardReply, Tally};
 use tollgate_payment::PaymentId;
@@ -27,6 +32,9 @@ const TICK: Duration = Duration::from_millis(250);
 const OTHERS_AT_ONCE: usize = 4;
 /// How many questions one renewal has open, while it looks for the revocations that this node lacks.
 const QUESTIONS_AT_ONCE: usize = 64;
+/// While a request waits for a renewal, one more shard is asked so often, and the request gives up after so long.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(100);
+const RENEW_NOW_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Lease {
@@ -34,6 +42,8 @@ pub struct Lease {
     last: Mutex<Option<(Stopwatch, u32)>>,
     /// The banned clients that shards are known to have logged. The view may ban more, such as those from before an upgrade.
     logged: Mutex<BTreeSet<ClientId>>,
+    /// Held by the request that is renewing. Those that queue behind it share the next renewal.
+    renewing: tokio::sync::Mutex<()>,
 }
 
 impl Lease {
@@ -64,14 +74,47 @@ pub async fn keep(access: Arc<Access>, lanes: Lanes, view: watch::Receiver<Arc<V
             next += OTHERS_AT_ONCE;
         }
         for at in prefixes {
-            tokio::spawn(renew(access.clone(), lanes.clone(), at));
+            let (access, lanes) = (access.clone(), lanes.clone());
+            tokio::spawn(async move { renew(&access, &lanes, at).await });
         }
-        tokio::time::sleep(TICK).await;
+        sleep(TICK).await;
     }
 }
 
-async fn renew(access: Arc<Access>, lanes: Lanes, prefix: u32) -> Option<()> {
-    let (asked, mut at, lanes) = (Stopwatch::start(), PaymentId([0; 32]), &lanes);
+/// Whether a shard has answered a question that began after this call. The keyring then has every revocation that was
+/// acknowledged before it, whatever the clocks say.
+pub async fn renew_now(access: &Access, lanes: &Lanes) -> bool {
+    let called = Stopwatch::start();
+    let renewal = async {
+        let _turn = access.lease.renewing.lock().await;
+        let last = *access.lease.last.lock();
+        if last.is_some_and(|(asked, _)| asked > called) {
+            return;
+        }
+        let any_shard = || {
+            let view = access.confirmation.view.borrow();
+            view.shards.routes().choose(&mut rand::rng()).map_or(0, |it| it.range.first)
+        };
+        let (mut renewals, mut next) = (FuturesUnordered::new(), last.map(|(_, prefix)| prefix));
+        loop {
+            renewals.push(renew(access, lanes, next.take().unwrap_or_else(any_shard)));
+            let answer = async {
+                while renewals.next().await.flatten().is_none() {
+                    if renewals.is_empty() {
+                        std::future::pending().await
+                    }
+                }
+            };
+            if timeout(ASK_ANOTHER_AFTER, answer).await.is_ok() {
+                return;
+            }
+        }
+    };
+    timeout(RENEW_NOW_WITHIN, renewal).await.is_ok()
+}
+
+async fn renew(access: &Access, lanes: &Lanes, prefix: u32) -> Option<()> {
+    let (asked, mut at) = (Stopwatch::start(), PaymentId([0; 32]));
     at.0[..4].copy_from_slice(&prefix.to_be_bytes());
     let ask = |first, last| async move {
         match lanes.ask_shard(ClientId(0), Op::Read(Read::Revocations { at, first, last })).await? {
@@ -133,7 +176,7 @@ mod tests {
         let renew = async |shard: &BTreeSet<ClientId>| {
             let ask = async |first, last| {
                 questions.set(questions.get() + 1);
-                tokio::time::sleep(Duration::from_millis(40)).await;
+                sleep(Duration::from_millis(40)).await;
                 Some(Tally::of(shard, first, last))
             };
             let (began, before) = (tokio::time::Instant::now(), banned.borrow().clone());

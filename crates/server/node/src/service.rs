@@ -143,6 +143,14 @@ impl Service for PublicService {
         self.access.is_current()
     }
 
+    fn confirm_credentials(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.access.confirm())
+    }
+
+    fn lease_end_us(&self) -> u64 {
+        self.access.lease_end_us()
+    }
+
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
         self.access.authenticate(bearer_token)
     }

@@ -15,7 +15,7 @@ use tollgate_topology::{ClientId, GroupId, NodeId};
 
 use crate::confirmation::Confirmation;
 use crate::lanes::Lanes;
-use crate::lease::{LEASE, Lease};
+use crate::lease::{LEASE, Lease, renew_now};
 
 pub struct Access {
     keyring: RwLock<Keyring>,
@@ -67,6 +67,17 @@ impl Access {
     /// Whether the keyring lacks no revocation that has been acknowledged.
     pub fn is_current(&self) -> bool {
         !self.are_required() || self.lease.is_held()
+    }
+
+    /// The same, by asking a shard now.
+    pub async fn confirm(&self) -> bool {
+        !self.are_required() || renew_now(self, &self.lanes).await
+    }
+
+    /// When the lease ends by this node's clock, in Unix microseconds.
+    pub fn lease_end_us(&self) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        (now + self.lease.left()).as_micros() as u64
     }
 
     /// For how long another process may rely on what the keyring says of this token from now on.

@@ -139,11 +139,7 @@ async fn a_revoked_token_gets_nothing_on_any_route_of_a_cut_off_node_or_its_inde
     eventually("a balance", async || (thief.statuses(balance.0, &balance.1).await == [200]).then_some(()))
         .await;
 
-    let hosts = Vec::from_iter(cluster.local.nodes().iter().map(|it| it.peer_listen.ip()));
-    for &other in &hosts[..2] {
-        cluster.network.cut(other, hosts[2]);
-        cluster.network.cut(hosts[2], other);
-    }
+    cut_off_the_last(&cluster);
     eventually("the revocation", async || cluster.admin(0).revoke("leaked").await.ok()).await;
     let mut told = Vec::new();
     for method in grpc_methods() {
@@ -155,4 +151,30 @@ async fn a_revoked_token_gets_nothing_on_any_route_of_a_cut_off_node_or_its_inde
         told.extend((!is_refused).then(|| format!("{path} {statuses:?}")));
     }
     assert_eq!(told, [""; 0]);
+}
+
+/// A node cannot tell the first moment of a cut from waking up after a pause in which its clocks stood still, and the token was
+/// revoked.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_holds_its_lease_shows_no_payment_unless_a_shard_answers() {
+    let cluster = TestCluster::start_as(Spec { secure: true, proxied: true, ..Spec::new(3) }).await;
+    let token = issue_admin(&cluster, "leaked", None).await;
+    let paid = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
+    cluster.via(2).submit(&paid).await.unwrap();
+    let (thief, methods) =
+        (Thief { cluster: &cluster, token, paid }, ["GetPayment", "GetCoin", "GetAccess", "Read"]);
+    let told = async || join_all(methods.map(|it| thief.is_told(it))).await;
+    eventually("all to work", async || (told().await == [true; 4]).then_some(())).await;
+
+    cut_off_the_last(&cluster);
+    let (has_lease, told) = tokio::join!(thief.is_told("GetLedger"), told());
+    assert_eq!((has_lease, told), (true, vec![false; 4]));
+}
+
+fn cut_off_the_last(cluster: &TestCluster) {
+    let hosts = Vec::from_iter(cluster.local.nodes().iter().map(|it| it.peer_listen.ip()));
+    for &other in &hosts[..2] {
+        cluster.network.cut(other, hosts[2]);
+        cluster.network.cut(hosts[2], other);
+    }
 }

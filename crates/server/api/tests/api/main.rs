@@ -6,6 +6,7 @@ mod grpc;
 mod held_bodies;
 mod http;
 mod limits;
+mod paused;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
