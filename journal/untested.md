@@ -6,7 +6,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| A bit that flips in a signature, in the milliseconds between its check and the log, is archived so. | [entry](fixed-bugs/damaged-commit.md) |
 | A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 | After such a restore, a webhook that was set after the cut could miss payments of a new epoch whose clocks are behind. | `Rewind::Loss` |
 | A paused process of the index could send from a database that was put back meanwhile. The copies of webhooks lack rival secrets. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |

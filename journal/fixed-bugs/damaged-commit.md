@@ -17,5 +17,4 @@ after the signatures were checked, the replicas recorded different payments, and
 
 Just before a Commit is queued, the leader checks the rules and derives the ID. One that fails is answered `overloaded`, so the client sends it again.
 
-The ID does not cover the signatures. A bit that flips there changes no coin, but the archive keeps the damaged signature. An input's amount that flips to zero
-stops the leader before this check, which costs time. A fault in the leader's own memory is caught [only once the payment is in the spool](spool-changes-in-memory.md).
+The ID does not cover the signatures, so the archive kept a damaged one. In format 27 [a checksum](../decisions/checksums-in-memory.md) replaces this check, and covers them too.

@@ -16,4 +16,4 @@ A payment waits in memory for 10 s, or as long as the archive is down. The check
 
 Each page has a running checksum while it is in memory. It is checked before an upload, and before the page goes to disk. A node that finds a difference stops, and rebuilds the spool from its log at its next start. The checksum is not stored, so no format changes.
 
-To verify the signatures again at the upload would also cover their way from the validator to the log. But that doubles the largest cost of a payment, and could only stop a shard whose replicas all have the same bytes.
+To verify the signatures again at the upload would also cover their way from the validator to the log. But that doubles the largest cost of a payment, and could only stop a shard whose replicas all have the same bytes. [Checksums](../decisions/checksums-in-memory.md) now cover that way.

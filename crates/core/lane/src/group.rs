@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::{Author, Authors, Disk, History};
-use tollgate_multiraft::{Bounds, MultiRaft, Replay, StateMachine};
+use tollgate_multiraft::{Bounds, MultiRaft, Proposal, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, Now};
 
@@ -76,7 +76,7 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.has_proposal())
     }
 
-    fn take_proposal(&mut self) -> Vec<u8> {
+    fn take_proposal(&mut self) -> Proposal {
         either!(self, machine => machine.take_proposal())
     }
 

@@ -3,7 +3,7 @@
 //! A mark is made before its entries are applied, so every Commit in them counts as if it will be accepted.
 
 use tollgate_multiraft::Bounds;
-use tollgate_payment::Expiry;
+use tollgate_payment::{Expiry, Payment};
 use tollgate_topology::Timestamp;
 
 use crate::Write;
@@ -21,20 +21,26 @@ pub(crate) struct Rise {
 
 impl Rise {
     pub fn of(entry: &[u8]) -> Self {
+        Self::with_payments(entry, |_| {})
+    }
+
+    /// Shows `visit` the payment of each Commit as well.
+    pub fn with_payments(entry: &[u8], mut visit: impl FnMut(&Payment<&[u8]>)) -> Self {
         let mut reader = EntryReader::new(entry);
         let mut rise = Self { time: reader.time, ..Self::default() };
         Batch::lend(|batch| {
             while reader.fill(batch) {
-                batch.for_each(|step| rise.add(step));
+                batch.for_each(|step| rise.add(step, &mut visit));
             }
         });
         rise
     }
 
-    fn add(&mut self, step: Step) {
+    fn add(&mut self, step: Step, mut visit: impl FnMut(&Payment<&[u8]>)) {
         self.steps += 1;
         match step {
             Step::Commit(commit) => {
+                visit(&commit.payment);
                 self.commits += 1;
                 self.time = self.time.max(commit.after);
                 self.expiry = self.expiry.max(commit.payment.expiry());

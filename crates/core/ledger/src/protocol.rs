@@ -158,10 +158,10 @@ impl Write {
         }
     }
 
-    /// Whether a Commit's payment no longer has its ID, as after a fault in a validator's memory. It must not enter a log: the leader
-    /// would apply it under that ID, and its followers under the one that they derive, with amounts that nobody has checked.
+    /// Whether a Commit's payment has changed since its signatures were checked, as after a fault in a node's memory. It must be
+    /// neither judged nor logged.
     pub(crate) fn is_damaged(&self) -> bool {
-        matches!(self, Self::Commit { payment, .. } if !payment.has_its_id())
+        matches!(self, Self::Commit { payment, .. } if !payment.is_intact())
     }
 
     /// Starts to fetch a Commit's payment into the cache.
@@ -175,7 +175,8 @@ impl Write {
     /// The same, but sharing no memory with the message that brought it. Otherwise one small write could keep a large message.
     pub fn detached(mut self) -> Self {
         if let Self::Commit { payment, .. } = &mut self {
-            *payment = Payment::of_parts(payment.id(), payment.submission().to_vec().into());
+            *payment = Payment::of_parts(payment.id(), payment.submission().to_vec().into())
+                .with_checksum(payment.checksum());
         }
         self
     }

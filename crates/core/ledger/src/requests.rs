@@ -8,7 +8,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_coins::prefetch_at;
-use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Checksum, CoinId, Input, Payment, PaymentId, PublicKey};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, Timestamp};
 
 use crate::{Grant, Op, Read, ShardRequest, Ticket, Waiting, Write};
@@ -18,6 +19,8 @@ const HEADER_BYTES: usize = 20;
 const EMPTY_HANDED: u8 = 1;
 const IS_SLOWED: u8 = 2;
 const IS_OFFERED: u8 = 4;
+/// Since format 27. The request is a Commit, and ends with its payment's checksum (4 bytes).
+const HAS_CHECKSUM: u8 = 8;
 
 /// A validator writes to many batches in turn, which the processor cannot foresee. So each fetches this far ahead of its end.
 const WRITE_AHEAD_BYTES: usize = 512;
@@ -128,6 +131,15 @@ impl RequestWriter {
                 (waiting.seniority, op).serialize(&mut self.0).expect("a vector takes any bytes");
                 OTHER
             });
+        let checksum = match op {
+            Op::Write(Write::Commit { payment, .. })
+            | Op::Offer(Write::Commit { payment, .. })
+            | Op::DryRun(Write::Commit { payment, .. }) => payment
+                .checksum()
+                .map(|it| if planted(Bug::LateChecksum) { payment.compute_checksum() } else { it }),
+            _ => None,
+        };
+        checksum.inspect(|it| self.put(&it.0.to_le_bytes()));
         let length = u32::try_from(self.0.len() - start).expect("no payment is so large");
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let header = &mut self.0[start..][..HEADER_BYTES];
@@ -137,6 +149,7 @@ impl RequestWriter {
         header[16..18].copy_from_slice(&waiting.limit_ms.to_le_bytes());
         header[18] = flag(waiting.empty_handed, EMPTY_HANDED)
             | flag(waiting.is_slowed, IS_SLOWED)
+            | flag(checksum.is_some(), HAS_CHECKSUM)
             | flag(matches!(op, Op::Offer(_)), IS_OFFERED);
         header[19] = kind;
         prefetch_at(
@@ -272,6 +285,7 @@ impl RequestView<'_> {
         let (empty_handed, is_slowed) = (flags & EMPTY_HANDED != 0, flags & IS_SLOWED != 0);
         let mut waiting = Waiting { empty_handed, seniority: None, is_slowed, limit_ms };
         let as_op = |write| if flags & IS_OFFERED != 0 { Op::Offer(write) } else { Op::Write(write) };
+        let checksum = if flags & HAS_CHECKSUM != 0 { Some(body.last_checksum()?) } else { None };
         let op = match kind {
             CLAIM => {
                 let ((payment, ticket), coin, owner) =
@@ -285,7 +299,7 @@ impl RequestView<'_> {
                 let (positions, submission) = body.0.split_at_checked(2 * claims)?;
                 let claimed = positions.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
                 as_op(Write::Commit {
-                    payment: Payment::from_peer(id, keep(submission))?,
+                    payment: Payment::from_peer(id, keep(submission))?.with_checksum(checksum),
                     ticket,
                     claimed,
                     after,
@@ -303,7 +317,7 @@ impl RequestView<'_> {
             STATUS => Op::Read(Read::Status(body.id()?)),
             OTHER => {
                 let op;
-                (waiting.seniority, op) = decode_other(body.0)?;
+                (waiting.seniority, op) = decode_other(body.0, checksum)?;
                 op
             }
             _ => return None,
@@ -313,8 +327,14 @@ impl RequestView<'_> {
 }
 
 #[cold]
-fn decode_other(body: &[u8]) -> Option<(Option<Ticket>, Op)> {
-    borsh::from_slice(body).ok()
+fn decode_other(body: &[u8], checksum: Option<Checksum>) -> Option<(Option<Ticket>, Op)> {
+    let (seniority, mut op) = borsh::from_slice(body).ok()?;
+    if let Op::Write(write) | Op::Offer(write) | Op::DryRun(write) = &mut op
+        && let Write::Commit { payment, .. } = write
+    {
+        *payment = payment.clone().with_checksum(checksum);
+    }
+    Some((seniority, op))
 }
 
 struct Fields<'a>(&'a [u8]);
@@ -323,6 +343,13 @@ impl Fields<'_> {
     #[inline(always)]
     fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
         self.0.split_off(..N)?.first_chunk().copied()
+    }
+
+    #[inline(always)]
+    fn last_checksum(&mut self) -> Option<Checksum> {
+        let checksum;
+        (self.0, checksum) = self.0.split_last_chunk()?;
+        Some(Checksum(u32::from_le_bytes(*checksum)))
     }
 
     #[inline(always)]

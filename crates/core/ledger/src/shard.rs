@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, StateMachine};
+use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
@@ -466,7 +466,7 @@ impl<H: History> StateMachine for Shard<H> {
         self.proposer.as_ref().is_some_and(Proposer::has_proposal)
     }
 
-    fn take_proposal(&mut self) -> Vec<u8> {
+    fn take_proposal(&mut self) -> Proposal {
         let (entry, writes) = self.proposer.as_mut().expect("only a leader proposes").take_proposal();
         self.stats.writes += writes as u64;
         entry

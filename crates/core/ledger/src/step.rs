@@ -80,6 +80,7 @@ impl Step<'_> {
 impl CommitStep<'_> {
     pub fn to_write(self) -> Write {
         let payment = Payment::of_parts(self.payment.id(), self.payment.submission().to_vec().into());
+        let payment = payment.with_checksum(Some(self.payment.compute_checksum()));
         Write::Commit { payment, ticket: self.ticket, claimed: self.claimed.into(), after: self.after }
     }
 }

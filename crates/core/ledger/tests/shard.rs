@@ -6,6 +6,8 @@ mod bounds;
 mod contest;
 #[path = "shard/copies.rs"]
 mod copies;
+#[path = "shard/damage.rs"]
+mod damage;
 #[path = "shard/full.rs"]
 mod full;
 #[path = "shard/quota.rs"]

@@ -5,6 +5,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
 use tollgate_witness_rules::Seat;
 
+use crate::checksum::is_for_machine;
 use crate::codec::decode;
 use crate::disk::{Entry, Position};
 use crate::hashes::Stamp;
@@ -40,7 +41,7 @@ pub(crate) enum GroupEntry {
 
 impl GroupEntry {
     pub fn of(entry: &Entry) -> Option<Self> {
-        Some(Stamp::strip(entry)).filter(|bytes| !bytes.is_empty()).map(decode)
+        (!is_for_machine(entry)).then(|| decode(Stamp::strip(entry)))
     }
 
     pub fn attendance_in(entry: &Entry) -> Option<Attendance> {

@@ -7,6 +7,7 @@ use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, Now};
 use tollgate_witness_rules::Bounds;
 
+use crate::Proposal;
 use crate::disk::{Author, Authors};
 
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
@@ -49,7 +50,7 @@ pub trait StateMachine: Sized {
     fn has_proposal(&self) -> bool;
 
     /// The next log entry, which is not empty. The caller always appends it to the leader's log.
-    fn take_proposal(&mut self) -> Vec<u8>;
+    fn take_proposal(&mut self) -> Proposal;
 
     /// Closes the batch of reads that wait for a quorum, if there are any. Later reads join the next batch.
     fn close_reads(&mut self) -> bool;

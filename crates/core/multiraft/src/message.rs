@@ -150,7 +150,9 @@ impl BorshSerialize for RaftMessage {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         // Writes the same bytes as a `Vec<u8>` would, without first copying the entries into one.
         self.0.compute_size().serialize(writer)?;
-        Ok(self.0.write_to_writer(writer)?)
+        self.0.write_to_writer(writer)?;
+        self.0.entries.iter().for_each(crate::verify_entry);
+        Ok(())
     }
 }
 

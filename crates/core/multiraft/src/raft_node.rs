@@ -88,13 +88,8 @@ impl<D: Disk> RaftNode<D> {
         }
     }
 
-    pub fn propose(&mut self, entry: Vec<u8>) -> raft::Result<()> {
-        self.raw.propose(Vec::new(), entry)
-    }
-
-    /// Proposes an entry that has no data, and that is no change of membership to `raft`.
-    pub fn propose_context(&mut self, context: Vec<u8>) -> raft::Result<()> {
-        self.raw.propose(context, Vec::new())
+    pub fn propose(&mut self, context: Vec<u8>, data: Vec<u8>) -> raft::Result<()> {
+        self.raw.propose(context, data)
     }
 
     /// Proposes an entry that `raft` treats as a change of membership, though only `context` says what changes.

@@ -116,6 +116,7 @@ impl<M: StateMachine> AppliedState<M> {
     ) {
         if !entry.data.is_empty() {
             self.machine.apply(now, &entry.data, is_ours);
+            crate::verify_entry(entry);
             self.write_pages(group, disk);
         }
     }

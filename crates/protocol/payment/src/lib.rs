@@ -5,6 +5,7 @@
 //! the payment itself. Only the ledger can say whether its coins exist.
 
 mod address;
+mod checksum;
 mod draft;
 mod error;
 mod expiry;
@@ -26,6 +27,7 @@ mod signed;
 mod verify;
 
 pub use address::Address;
+pub use checksum::Checksum;
 pub use draft::{Draft, RANDOM_NONCES};
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};

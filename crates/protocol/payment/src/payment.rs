@@ -12,7 +12,9 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use crate::proof::{MARKER, MAX_PROOF_BYTES};
-use crate::{Amount, CoinId, Expiry, InputRecord, InvalidPayment, OutputRecord, PaymentId, PublicKey};
+use crate::{
+    Amount, Checksum, CoinId, Expiry, InputRecord, InvalidPayment, OutputRecord, PaymentId, PublicKey,
+};
 
 pub const MAX_INPUTS: usize = 2048;
 pub const MAX_OUTPUTS: usize = 2048;
@@ -76,6 +78,9 @@ pub struct Payment<B = Bytes> {
     id: PaymentId,
     /// The body, then any signatures.
     bytes: B,
+    /// Taken when the payment was read.
+    #[borsh(skip)]
+    checksum: Option<Checksum>,
 }
 
 impl PartialEq for Payment {
@@ -101,10 +106,12 @@ impl AsRef<Self> for Payment {
 impl Payment {
     /// Reads the payment at the front of `bytes` and checks every rule. Also returns its digest.
     pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {
+        let checksum = Checksum::of_submission(bytes);
         let digest: [u8; 32] = Sha256::digest(&bytes[..body_length(bytes)?]).into();
-        let mut payment = Self { id: PaymentId(digest), bytes: bytes.clone() };
+        let mut payment = Self::of_parts(PaymentId(digest), bytes.clone());
         payment.check_rules()?;
         payment.id = payment.id_of(digest);
+        payment.checksum = Some(checksum.with_id(&payment.id));
         Ok((payment, digest))
     }
 
@@ -113,16 +120,16 @@ impl Payment {
         Ok(Self::read(&bytes.slice(..body_length(&bytes)?))?.0)
     }
 
-    /// Checks only the layout, so that reading the payment is safe once it is known to [have its ID](Self::has_its_id).
+    /// Checks only the layout, so that reading the payment is safe once it is known to [be intact](Self::is_intact).
     #[inline]
     pub fn from_peer(id: PaymentId, bytes: Bytes) -> Option<Self> {
         let body = body_length(&bytes).ok()?;
-        (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES).then_some(Self { id, bytes })
+        (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES).then_some(Self::of_parts(id, bytes))
     }
 
     /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
     pub fn of_valid_bytes(bytes: Bytes) -> Self {
-        let mut payment = Self { id: PaymentId([0; 32]), bytes };
+        let mut payment = Self::of_parts(PaymentId([0; 32]), bytes);
         payment.id = payment.id_of(payment.digest());
         payment
     }
@@ -132,16 +139,38 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     /// Only for the ID and the submission of another payment. Nothing is checked.
     #[inline]
     pub fn of_parts(id: PaymentId, bytes: B) -> Self {
-        Self { id, bytes }
+        Self { id, bytes, checksum: None }
+    }
+
+    /// The checksum that it was given when it was read, unless that has been left behind.
+    #[inline]
+    pub fn checksum(&self) -> Option<Checksum> {
+        self.checksum
+    }
+
+    #[inline]
+    pub fn with_checksum(self, checksum: Option<Checksum>) -> Self {
+        Self { checksum, ..self }
+    }
+
+    /// The checksum of what it holds now.
+    #[inline]
+    pub fn compute_checksum(&self) -> Checksum {
+        Checksum::of_submission(&self.bytes).with_id(&self.id)
     }
 
     #[inline]
     pub fn borrowed(&self) -> Payment<&[u8]> {
-        Payment { id: self.id, bytes: &self.bytes }
+        Payment { id: self.id, bytes: &self.bytes, checksum: self.checksum }
     }
 
-    /// Whether the body is still the one that the ID was made of, and so still obeys the rules.
-    pub fn has_its_id(&self) -> bool {
+    /// Whether it is still as it was read, and so still obeys the rules. Without a checksum, only its body and its ID can be compared.
+    #[inline]
+    pub fn is_intact(&self) -> bool {
+        self.checksum.map_or_else(|| self.has_its_id(), |it| it == self.compute_checksum())
+    }
+
+    fn has_its_id(&self) -> bool {
         let has_slot = || self.placement() == Placement::Scatter || self.input_count() > 0;
         body_length(&self.bytes).is_ok() && has_slot() && self.id_of(self.digest()) == self.id
     }

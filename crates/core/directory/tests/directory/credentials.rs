@@ -156,7 +156,7 @@ fn exchange(
         }
     }
     while directory.has_proposal() {
-        let entry = directory.take_proposal();
+        let entry = directory.take_proposal().data;
         directory.apply(*now, &entry, true);
     }
     directory.take_messages().into_iter().for_each(|(_, _, message)| agent.receive(*now, leader, message));

@@ -355,9 +355,7 @@ impl Proposer {
                     (None, Some(reason)) => {
                         return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
                     }
-                    (None, None)
-                        if self.is_crowded_out(state, &pending.write) || pending.write.is_damaged() =>
-                    {
+                    (None, None) if self.is_crowded_out(state, &pending.write) => {
                         let reply = ShardReply::Busy(RetryReason::Overloaded);
                         return pending.caller.reply(&mut self.replies, reply);
                     }
@@ -550,7 +548,7 @@ impl Proposer {
     }
 
     /// The next entry, and how many writes it holds.
-    pub fn take_proposal(&mut self) -> (Vec<u8>, usize) {
+    pub fn take_proposal(&mut self) -> (tollgate_multiraft::Proposal, usize) {
         self.queue.propose(self.timekeeper.take_time().unwrap_or_default())
     }
 

@@ -6,14 +6,15 @@
 use std::collections::VecDeque;
 
 use tollgate_coins::prefetch_at;
-use tollgate_payment::{Input, PublicKey};
+use tollgate_multiraft::Proposal;
+use tollgate_payment::{Checksum, Input, PublicKey};
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
 use super::turn::ScreeningProgress;
 use super::{PendingWrite, ReplyTo};
 use crate::bounds::Rise;
 use crate::entry::EntryWriter;
-use crate::step::{ClaimStep, Step};
+use crate::step::{ClaimStep, CommitStep, Step};
 use crate::{Waiting, Write, prefetch};
 
 /// A new entry has room for this much more than the last one's bytes and a quarter.
@@ -37,6 +38,8 @@ pub(super) struct Queue {
 struct Draft {
     summary: EntrySummary,
     writer: EntryWriter,
+    /// The sum of the checksums that its payments came with.
+    payments: Checksum,
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +108,11 @@ impl Queue {
     #[inline]
     pub fn push(&mut self, step: Step, bytes: usize, range: IdRange, max_entry_bytes: usize) {
         let room = self.last_entry_bytes + self.last_entry_bytes / 4 + SPARE_BYTES;
-        let Draft { summary, writer } = &mut **self.open.get_or_insert_with(|| Draft::new(range, room));
+        let Draft { summary, writer, payments } =
+            &mut **self.open.get_or_insert_with(|| Draft::new(range, room));
+        if let Step::Commit(CommitStep { payment, .. }) = step {
+            *payments += payment.checksum().unwrap_or_else(|| payment.compute_checksum());
+        }
         writer.push(step);
         (summary.steps, summary.bytes, self.bytes) =
             (summary.steps + 1, summary.bytes + bytes, self.bytes + bytes);
@@ -120,15 +127,17 @@ impl Queue {
     }
 
     /// The next entry, which may hold only the `time`, and how many steps it has.
-    pub fn propose(&mut self, time: Timestamp) -> (Vec<u8>, usize) {
+    pub fn propose(&mut self, time: Timestamp) -> (Proposal, usize) {
         let draft =
             self.full.pop_front().or_else(|| self.open.take()).unwrap_or_else(|| Draft::new(IdRange::ALL, 0));
-        let (summary, entry) = (draft.summary, draft.writer.finish(time));
+        let (summary, entry) = (draft.summary, Proposal::new(draft.writer.finish(time)));
         // An entry that cannot be read would be committed, and would then stop every replica at every start. Reading it
         // here stops only the leader, before the entry is in any log.
-        let rise = Rise::of(&entry);
+        let mut payments = Checksum::default();
+        let rise = Rise::with_payments(&entry.data, |payment| payments += payment.compute_checksum());
+        assert_eq!(payments, draft.payments, "a payment has changed in memory; test this machine's RAM");
         assert_eq!(rise.steps, summary.steps, "an entry holds the writes that it was made of");
-        self.last_entry_bytes = entry.len();
+        self.last_entry_bytes = entry.data.len();
         self.proposed.push_back((summary, rise));
         (entry, summary.steps)
     }
@@ -168,6 +177,40 @@ impl Draft {
     #[inline(never)]
     fn new(range: IdRange, room: usize) -> Box<Self> {
         let summary = EntrySummary { steps: 0, bytes: 0, range };
-        Box::new(Self { summary, writer: EntryWriter::with_capacity(room) })
+        Box::new(Self { summary, writer: EntryWriter::with_capacity(room), payments: Checksum::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use tollgate_payment::{Amount, Output, Payment};
+
+    use super::*;
+
+    #[test]
+    fn a_payment_that_changes_after_its_screening_is_not_proposed() {
+        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(300).unwrap() };
+        let signed = tollgate_payment::Draft::mint(0, vec![output])
+            .seal()
+            .unwrap()
+            .with_signatures(&[[7; 64]])
+            .unwrap();
+        for flip in [0, 1] {
+            let mut bytes = signed.bytes().to_vec();
+            *bytes.last_mut().unwrap() ^= flip;
+            let payment =
+                Payment::of_parts(signed.id(), bytes.into()).with_checksum(signed.payment().checksum());
+            let write = Write::Commit {
+                payment,
+                ticket: Default::default(),
+                claimed: Vec::new(),
+                after: Timestamp::ZERO,
+            };
+            let mut queue = Queue::default();
+            Step::with(&write, &[], |step| queue.push(step, 1, IdRange::ALL, 100));
+            assert_eq!(catch_unwind(AssertUnwindSafe(|| queue.propose(Timestamp::ZERO))).is_err(), flip == 1);
+        }
     }
 }

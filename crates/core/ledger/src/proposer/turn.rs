@@ -97,6 +97,10 @@ impl Proposer {
             let patience = self.patience(pending);
             return self.park(pending, parent, patience, reply);
         }
+        if pending.write.is_damaged() {
+            reached("proposer: a damaged payment refused");
+            return pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
+        }
         self.screened += match &pending.write {
             Write::Commit { payment, .. } => usize::from(payment.input_count().max(1)),
             _ => 1,

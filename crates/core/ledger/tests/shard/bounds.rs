@@ -28,7 +28,7 @@ proptest! {
                 let (after, claimed) = (Timestamp(after * 1_000_000), Vec::new());
                 leader.send(Op::Write(Write::Commit { payment, ticket: ticket(1), claimed, after }), true);
             }
-            log.push(Bytes::from(leader.shard.take_proposal()));
+            log.push(Bytes::from(leader.shard.take_proposal().data));
         }
         let mut successor = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), LedgerTuning::default());
         let promised = Vec::from_iter((1..=log.len()).map(|count| leader.shard.bounds(&log[..count])));

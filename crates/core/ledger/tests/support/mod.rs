@@ -107,7 +107,7 @@ impl TestLeader {
     pub fn round(&mut self) {
         self.shard.begin_turn();
         if self.shard.has_proposal() {
-            self.log.push(self.shard.take_proposal());
+            self.log.push(self.shard.take_proposal().data);
             self.shard.apply(self.now, self.log.last().unwrap(), true);
         }
         if self.shard.close_reads() {

@@ -7,8 +7,8 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, Now};
 
 use crate::StateMachine;
+use crate::checksum::is_for_machine;
 use crate::disk::{Corrupt, Disk};
-use crate::hashes::Stamp;
 use crate::state::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
@@ -37,7 +37,7 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
         disk.load_checkpoint(group, &mut |piece| state.load_piece(piece))?;
         while state.applied.index < committed {
             for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
-                if !Stamp::strip(&entry).is_empty() {
+                if !is_for_machine(&entry) {
                     reached("restart: a replay left a change of the group to its lane");
                     return Ok(());
                 }

@@ -37,7 +37,7 @@ fn leader_with(entries: u64) -> (RaftNode<NoDisk>, u64) {
     let mut leader = RaftNode { raw };
     leader.raw.raft.become_candidate();
     leader.raw.raft.become_leader();
-    (1..entries).for_each(|_| leader.propose(vec![0]).unwrap());
+    (1..entries).for_each(|_| leader.propose(Vec::new(), vec![0]).unwrap());
     (leader, ids[1])
 }
 

@@ -90,7 +90,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && self.raft.unapplied_entries().iter().all(|it| GroupEntry::attendance_in(it).is_none())
         {
             // After a refusal, the next tick tries again.
-            _ = self.raft.propose_context(encode(&GroupEntry::Attendance(note)));
+            _ = self.raft.propose(encode(&GroupEntry::Attendance(note)), Vec::new());
         }
     }
 

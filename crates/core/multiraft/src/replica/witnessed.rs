@@ -123,7 +123,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         {
             tracing::info!(group = %self.group, ?seats, "proposing a roster");
             self.raft
-                .propose_context(encode(&GroupEntry::Witnesses(seats)))
+                .propose(encode(&GroupEntry::Witnesses(seats)), Vec::new())
                 .expect("a serving leader may propose");
         }
     }

@@ -34,6 +34,7 @@ pub fn seal(run: u64, entry: &Entry, to: &mut Vec<u8>) -> Range<usize> {
     let (clear, sealed) = to[start..].split_at_mut(HEAD_BYTES + context.len());
     let (key, nonce) = cipher(run, *index);
     let tag = key.seal_in_place_separate_tag(nonce, Aad::from(clear), sealed).expect("an entry is small");
+    tollgate_multiraft::verify_entry(entry);
     to.extend_from_slice(tag.as_ref());
     let end = to.len();
     to.resize(end.next_multiple_of(ALIGNMENT), 0);
@@ -76,6 +77,18 @@ pub fn open(bytes: &[u8]) -> Option<Record> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_entry_that_has_changed_in_memory_is_not_stored() {
+        for flip in [0, 1] {
+            let mut proposal = tollgate_multiraft::Proposal::new(vec![7; 300]);
+            proposal.data[200] ^= flip;
+            let entry =
+                Entry { context: proposal.context().into(), data: proposal.data.into(), ..Entry::default() };
+            let store = std::panic::AssertUnwindSafe(|| seal(7, &entry, &mut Vec::new()));
+            assert_eq!(std::panic::catch_unwind(store).is_err(), flip == 1);
+        }
+    }
 
     #[test]
     fn a_record_that_has_changed_in_any_way_is_refused() {

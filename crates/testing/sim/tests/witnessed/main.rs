@@ -6,6 +6,7 @@ mod changes;
 mod cluster;
 mod elections;
 mod fences;
+mod flipped_bits;
 mod forgetting;
 mod hashes;
 mod open_bugs;

@@ -1,7 +1,7 @@
 //! A state machine that only lists its entries. A new shard begins with all of its source's.
 
 use bytes::Bytes;
-use tollgate_multiraft::{Bounds, StateMachine};
+use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -53,8 +53,8 @@ impl StateMachine for Tape {
         self.proposal.is_some()
     }
 
-    fn take_proposal(&mut self) -> Vec<u8> {
-        self.proposal.take().unwrap().into_bytes()
+    fn take_proposal(&mut self) -> Proposal {
+        Proposal::new(self.proposal.take().unwrap().into_bytes())
     }
 
     fn close_reads(&mut self) -> bool {

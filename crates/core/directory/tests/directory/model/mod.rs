@@ -367,7 +367,7 @@ impl SimulatedCluster {
             }
         }
         while self.directory.has_proposal() {
-            let entry = self.directory.take_proposal();
+            let entry = self.directory.take_proposal().data;
             self.directory.apply(self.now, &entry, true);
         }
         if let Some(leader) = leader {

@@ -1,0 +1,31 @@
+//! A bit flips in a node's memory, somewhere between a signature's check and a spool.
+
+use std::time::Duration;
+
+use tollgate_payment::{ClientRequest, Payment};
+
+use super::Attack;
+use super::script::AttackScript;
+use crate::world::World;
+
+#[test]
+fn a_signature_that_changes_after_its_check_is_not_archived() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, |rng| Attack::DamagedLog.mix(rng));
+        let mut script = AttackScript::set(&mut world);
+        let mint = script.new_mint().with_signatures(&[[7; 64]]).unwrap().into_payment();
+        let mut bytes = mint.submission().to_vec();
+        bytes[mint.body().len() + script.world.rng.number(0..=63)] ^= 1 << script.world.rng.number(0..=7);
+        let damaged = Payment::of_parts(mint.id(), bytes.into()).with_checksum(mint.checksum());
+        for node in script.world.nodes() {
+            script.ask(node, ClientRequest::Submit(damaged.clone()));
+        }
+        script.wait(Duration::from_secs(5));
+        assert!(!script.is_accepted(mint.id()) && script.has_reached("proposer: a damaged payment refused"));
+
+        script.get_ack(script.world.nodes()[0], &mint);
+        script.wait_for("an upload", |script| script.world.archive_checker.holds(&mint.id()));
+        let mut archived = script.world.archive.segments.values().flat_map(|it| &it.payments);
+        assert_eq!(archived.find(|it| it.id == mint.id()).unwrap().signed, mint.submission());
+    }
+}
