@@ -26,10 +26,12 @@
 - [The outside check of the fixes since 1.0.0](checking-the-fixes-after-the-release.md)
 - [Checking witnesses and the restore from outside](checking-witnesses.md)
 - [Checkpoints, history, splits and snapshots](checkpoints-and-snapshots.md)
+- [A payment has a checksum from before its signatures' check until it is archived](checksums-in-memory.md)
 - [Where CI's time goes](ci-time.md)
 - [The claim protocol](claim-protocol.md)
 - [A coin in 24 bytes](coin-tags.md)
 - [What a node's return costs](coming-back.md)
+- [A replica compares its payments before it gives up its state](comparing-before-a-snapshot.md)
 - [The console's charts](console-charts.md)
 - [Starting from a secret and an empty volume](containers.md)
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)

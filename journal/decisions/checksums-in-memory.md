@@ -2,7 +2,7 @@
 
 - **Decision:** Three CRCs overlap: the payment's, the entry's and the spool's. Each is verified only once the next has been taken.
 - **Status:** It stands, since format 27.
-- **Key figure:** Of the 512 bits of a signature, a flip of any in a validator was accepted and archived. Now none is.
+- **Key figure:** A test flips each bit of a signed payment in turn, in a validator and in a request, and the leader takes none. We have not measured the cost.
 - **What lost:** A check at the leader alone; each payment's checksum in the log; verifying signatures again.
 
 ## The problem

@@ -109,6 +109,7 @@
 - [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
 - [A shard that had forgotten a roster without a quorum raised no alarm](forgotten-roster-raises-no-alarm.md)
 - [Replicas were deleted on the word of another history](fork-deletes-replicas.md)
+- [A snapshot could replace a replica that saw a lost history only for a moment](fork-during-an-absence.md)
 - [A fork in place of one store was believed, and its files were copied into the true store](fork-of-one-store.md)
 - [Nodes panicked when two histories of a shard met](fork-panics.md)
 - [A snapshot replaced a replica whose history had parted within one term](fork-within-a-term.md)

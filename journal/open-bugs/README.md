@@ -12,7 +12,6 @@
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [In a restored cluster, a follower needs the archive for its first start](follower-needs-the-archive-to-begin.md)
-- [A snapshot can replace a replica that saw a lost history only for a moment](fork-during-an-absence.md)
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)

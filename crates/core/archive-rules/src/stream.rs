@@ -84,6 +84,13 @@ impl StreamCursor {
         }
     }
 
+    /// The cursor after the `records` that follow this one, or at `position` if that comes first.
+    pub fn follow(mut self, records: &[Record], position: u64) -> Result<Self, BrokenRule> {
+        let wanted = position.saturating_sub(self.position) as usize;
+        records.iter().take(wanted).try_for_each(|record| self.advance(record))?;
+        Ok(self)
+    }
+
     fn pass_payment(&mut self, payment: &Accepted) -> Result<(), BrokenRule> {
         require(payment.serial == self.serial + 1, "a stream's serials must be consecutive")?;
         require(self.range.contains(&payment.id), "a payment must lie in its shard's range")?;

@@ -45,6 +45,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.has_forked())
     }
 
+    fn may_have_only_copy(&self) -> bool {
+        either!(self, machine => machine.may_have_only_copy())
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         either!(self, machine => machine.note_sync(time))
     }

@@ -12,7 +12,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, NodeId, Route, Timestamp};
 use tollgate_witness_rules::LastResort;
 
-use crate::{LocateCaller, RecordPlace};
+use crate::{LocateCaller, RecordPlace, StreamEnd};
 
 /// On a congested link, a batch of requests is cut at this size, since nothing can overtake a message that has begun to leave.
 const PART_BYTES: usize = 2 << 10;
@@ -110,6 +110,12 @@ pub enum LaneMessage {
     },
     /// Since format 26. Like `Full`, but the node's memory can still grow by this many percent.
     Room(GroupId, u8),
+    /// Since format 27. A replica that is to be replaced or deleted asks whether the recipient's stream has this end of its own.
+    Compare(Box<StreamEnd>),
+    Compared {
+        end: Box<StreamEnd>,
+        is_held: bool,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -151,6 +157,7 @@ impl LaneMessage {
             | Self::Abandoned { asker: Requester { lane, .. }, .. }
             | Self::DirectoryDetour { lane_key: lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
+            Self::Compare(end) | Self::Compared { end, .. } => end.group.lane_key(),
             Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,
         }

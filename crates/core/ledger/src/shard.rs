@@ -399,6 +399,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.state.spool().has_forked
     }
 
+    fn may_have_only_copy(&self) -> bool {
+        self.state.spool().stats().records > 0
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         self.tracer.entry = time;
     }

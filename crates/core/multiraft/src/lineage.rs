@@ -4,7 +4,8 @@
 //!
 //! A history is a row of *eras*. One begins with each term, and with each entry that notes that a member has left or is back. Two
 //! histories that have parted never again begin the same era. So a member that has got past the note of its own absence is judged
-//! by its era, and one that has not by the hashes before that note, which are kept.
+//! by its era, and one that has not by the hashes before that note, which are kept. An entry that matches no kept hash is only not
+//! known to be lacked, and leaves [a doubt](crate::Doubt).
 
 use std::collections::VecDeque;
 
@@ -40,9 +41,10 @@ struct Stretch {
 }
 
 impl Stretch {
-    fn contradicts(&self, (position, LogHash(hash)): HashedPosition) -> bool {
-        let own = self.last_index.checked_sub(position.index).and_then(|age| self.hashes.get(age as usize));
-        own.is_some_and(|&own| own != hash as u32)
+    /// `None` if it does not reach to that index.
+    fn has(&self, (position, LogHash(hash)): HashedPosition) -> Option<bool> {
+        let age = self.last_index.checked_sub(position.index)?;
+        Some(*self.hashes.get(age as usize)? == hash as u32)
     }
 }
 
@@ -74,10 +76,10 @@ impl Lineage {
             self.begin_era(last_term, entry);
         }
         match note {
-            Some(Attendance::Absent { member, matched }) => {
-                let hashes = self.recent.hashes.iter().copied().take((index - matched) as usize).collect();
+            Some(Attendance::Absent { member, .. }) => {
+                // The member has applied less than it has acknowledged.
                 self.absences.truncate(MAX_ABSENCES - 1);
-                self.absences.push_front((member, Stretch { last_index: index, hashes }));
+                self.absences.push_front((member, self.recent.clone()));
             }
             Some(Attendance::Back(member)) => self.absences.retain(|(id, _)| *id != member),
             None => {}
@@ -102,14 +104,25 @@ impl Lineage {
         HistoryEnd { last, first_of_era: self.eras.back().copied() }
     }
 
-    /// Whether this history, which ends in `last`, is known to lack the other's last entry.
-    pub fn lacks(&self, last: HashedPosition, other: HistoryEnd) -> bool {
+    /// Whether this history, which ends in `last`, has the other's last entry. `None` if that is unknown.
+    pub fn has(&self, last: HashedPosition, other: HistoryEnd) -> Option<bool> {
+        if self.lacks(last, other) {
+            return Some(false);
+        }
+        let is_kept = self.stretches().any(|it| it.has(other.last) == Some(true));
+        (is_kept || other.last == last || self.eras.contains(&other.last)).then_some(true)
+    }
+
+    fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.absences.iter().map(|(_, stretch)| stretch).chain([&self.recent])
+    }
+
+    fn lacks(&self, last: HashedPosition, other: HistoryEnd) -> bool {
         let Position { term, index } = other.last.0;
         if index >= last.0.index {
             return other.last != last;
         }
-        let mut stretches = self.absences.iter().map(|(_, stretch)| stretch).chain([&self.recent]);
-        stretches.any(|it| it.contradicts(other.last))
+        self.stretches().any(|it| it.has(other.last) == Some(false))
             || match self.eras.iter().rfind(|(first, _)| first.index <= index) {
                 Some(own) => own.0.term != term || other.first_of_era.is_some_and(|theirs| theirs != *own),
                 None if self.eras.is_empty() => last.0.term < term,
@@ -181,6 +194,22 @@ mod tests {
             [&log[..], &[(term, 2, true), (term, 0, false), (term, 0, false), (term, 0, false)]].concat()
         };
         compare(&Vec::from_iter(logs.iter().map(noted)), &logs);
+    }
+
+    #[test]
+    fn a_lineage_vouches_for_no_entry_that_its_history_lacks() {
+        let logs = logs(5, |(term, ..)| {
+            vec![(term, 0, false), (term, 1, false), (term, 0, true), (term + 1, 0, false)]
+        });
+        let (lineages, mut doubts) = (Vec::from_iter(logs.iter().map(|log| (log, applied(log, 0)))), 0);
+        for (own, (lineage, last)) in &lineages {
+            for (other, (theirs, end)) in &lineages {
+                let has = lineage.has(*last, theirs.ending_in(*end));
+                assert!(has.is_none_or(|it| it == own.starts_with(other)), "{own:?} and {other:?}");
+                doubts += usize::from(has.is_none() && !own.starts_with(other));
+            }
+        }
+        assert!(doubts > 0, "some forks show only in the machines");
     }
 
     fn compare(logs: &[Vec<Logged>], others: &[Vec<Logged>]) {

@@ -21,6 +21,11 @@ pub trait StateMachine: Sized {
         false
     }
 
+    /// Whether this state has something that may be stored nowhere but in the group's replicas, and that can be [compared](crate::Doubt).
+    fn may_have_only_copy(&self) -> bool {
+        false
+    }
+
     /// For traces: when the entry that is applied next was appended here, and when it was synced, if that is known.
     fn note_sync(&mut self, _time: Option<Range<Now>>) {}
 

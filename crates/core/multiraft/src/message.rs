@@ -68,6 +68,8 @@ pub(crate) enum MessageBody {
         end: HistoryEnd,
         is_lacked: bool,
     },
+    /// Since format 27. The reply to a `HistoryQuery` whose end the sender can neither confirm nor deny.
+    HistoryUnknown(HistoryEnd),
 }
 
 /// From one replica to another, between one start of each of their nodes.

@@ -42,6 +42,17 @@ impl Archive {
         }
     }
 
+    /// This archive's cursor at the same position of the same stream as `other`, if a record follows there. It checks the whole segment.
+    pub async fn cursor_like(&self, other: &StreamCursor) -> Result<Option<StreamCursor>> {
+        let &StreamCursor { epoch, position, serial, .. } = other;
+        let Some(open) = self.segment_holding(epoch, other.shard(), position, serial).await? else {
+            return Ok(None);
+        };
+        let Some(segment) = self.segment_at(&open.header().start).await? else { return Ok(None) };
+        Ok(compute(move || segment.header.start.follow(&Vec::from_iter(segment.records()), position).ok())
+            .await)
+    }
+
     /// About `max_bytes` of the segment's records from `position` on, and the watermark after them, which may be zero.
     pub async fn read_records(
         &self,

@@ -24,6 +24,8 @@ use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, sett
 const UPLOADS_AT_ONCE: usize = 4;
 /// Each reads an index of 16 KiB at a time.
 const WITNESSING_AT_ONCE: usize = 64;
+/// Each holds a page or a segment. Lanes have one under way at most for each member of a shard.
+const CURSOR_SEARCHES_AT_ONCE: usize = 2;
 /// This makes 2,000 reads a second at most.
 const READS_AT_ONCE: u32 = 16;
 /// Each asks a payment's home where it is, and mostly waits for the answer.
@@ -42,6 +44,9 @@ pub struct Archiver {
     pub(crate) storage: Storage,
     pub(crate) uploads: Semaphore,
     pub(crate) witnessing: Semaphore,
+    /// Searches for cursors. A store that hangs must not hold up those in spools.
+    pub(crate) spool_searches: Semaphore,
+    pub(crate) archive_searches: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
     pub(crate) locates: ReadRation<ClientId>,
     pub(crate) queries: mpsc::UnboundedSender<Query>,
@@ -81,6 +86,8 @@ impl Archiver {
             storage,
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
+            spool_searches: Semaphore::new(CURSOR_SEARCHES_AT_ONCE),
+            archive_searches: Semaphore::new(CURSOR_SEARCHES_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE).with_latency(move || timed.stores.latency()),
             locates: ReadRation::new(LOCATES_AT_ONCE),
             queries,

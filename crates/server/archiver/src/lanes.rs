@@ -1,9 +1,10 @@
 //! The lanes, as the archiver sees them.
 
 use futures::future::BoxFuture;
+use tollgate_archive::StreamCursor;
 use tollgate_lane::{
-    ArchiveAnswer, HomeReplica, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SpoolTail,
-    UploadOutcome, WitnessRequest,
+    ArchiveAnswer, HomeReplica, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SearchPurpose,
+    SpoolTail, UploadOutcome, WitnessRequest,
 };
 use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::GroupId;
@@ -25,6 +26,7 @@ pub trait ArchivingLanes: Send + Sync {
     fn finish_upload(&self, group: GroupId, outcome: UploadOutcome);
     fn finish_seal(&self, group: GroupId, outcome: SealOutcome);
     fn finish_spool_read(&self, group: GroupId, caller: LocateCaller, place: RecordPlace);
+    fn finish_cursor_search(&self, purpose: SearchPurpose, found: Option<StreamCursor>);
     fn bear_witness(&self, request: WitnessRequest);
     fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer);
 

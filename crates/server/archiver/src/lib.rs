@@ -11,6 +11,7 @@ mod archiver;
 mod clones;
 mod cold_start;
 mod compare;
+mod cursors;
 mod export_lag;
 pub mod feed;
 mod health;
@@ -42,6 +43,7 @@ use std::sync::Arc;
 use tollgate_directory::Genesis;
 
 pub use self::archiver::Archiver;
+pub use self::cursors::start_cursor_search;
 pub use self::health::ArchiveFigures;
 pub use self::lanes::ArchivingLanes;
 pub use self::location::ArchiveLocation;

@@ -119,7 +119,7 @@ impl World {
         self.count_reached();
         let drive = Rc::new(RefCell::new(past.drive.clone()));
         // What the lanes have asked of the archive, and not yet had answered. The node would go on with that.
-        let (mut uploads, mut seals) = (BTreeMap::new(), BTreeMap::new());
+        let (mut uploads, mut seals, mut searches) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let mut process = tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), || {
             let mut process = self.new_process(&drive, &past.view, &past.configs);
             for (number, call) in past.calls.iter().cloned() {
@@ -129,6 +129,7 @@ impl World {
                         match *input {
                             SimInput::Uploaded(group, _) => drop(uploads.remove(&(number, group))),
                             SimInput::Sealed(_) => drop(seals.remove(&number)),
+                            SimInput::CursorFound(ref found) => drop(searches.remove(&found.0.key())),
                             _ => {}
                         }
                         input.give_to(lane, now);
@@ -146,6 +147,9 @@ impl World {
                                     uploads.insert((number, group), upload);
                                 }
                                 LaneEffect::Seal(rows) => _ = seals.insert(number, rows),
+                                LaneEffect::FindCursor(it) => {
+                                    _ = searches.insert(it.purpose.key(), (number, *it))
+                                }
                                 _ => {}
                             }
                         }
@@ -175,6 +179,7 @@ impl World {
         seals
             .into_iter()
             .for_each(|(lane, rows)| self.send_to_archive(HorizonEvent::Seal(place(lane), rows)));
+        searches.into_values().for_each(|(lane, search)| self.begin_search(place(lane), search));
         // The node measures these again, and the faults behind them may be over.
         self.feed_all(server, || SimInput::Memory(Default::default()));
         self.feed_all(server, || SimInput::DiskFull(false));

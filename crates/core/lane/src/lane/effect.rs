@@ -10,7 +10,7 @@ use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 #[cfg(doc)]
 use crate::LaneEvent;
-use crate::{Inspection, LaneMessage, RecordPlace, SpoolRead, WitnessRequest};
+use crate::{CursorSearch, Inspection, LaneMessage, RecordPlace, SpoolRead, WitnessRequest};
 
 /// [`Lane::poll`](super::Lane::poll) appends to it, and the caller drains it. What payments cause comes in batches of its own.
 #[derive(Debug, Default)]
@@ -44,6 +44,8 @@ pub enum LaneEffect {
     QueryArchive(u64, ClientId, PaymentId),
     /// To be done on another thread, and answered by [`LaneEvent::SpoolRead`].
     ReadSpool(SpoolRead),
+    /// It must be answered by one [`LaneEvent::CursorFound`].
+    FindCursor(Box<CursorSearch>),
     /// The other voters did not find a file that this node has written.
     LackedWitnesses,
     ViewChanged,

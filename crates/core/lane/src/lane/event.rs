@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tollgate_archive_rules::Written;
+use tollgate_archive_rules::{StreamCursor, Written};
 use tollgate_directory::{Alarm, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_ledger::{Op, UploadOutcome};
 use tollgate_multiraft::disk::{Disk, DiskDone, History};
@@ -15,7 +15,7 @@ use tollgate_witness_rules::{Abandonment, LastResort, MarkReply};
 use super::Lane;
 use crate::clocks::Machine;
 use crate::witnesses::{HeldOutcome, WitnessRequest};
-use crate::{HomeReplica, LaneMessage, LocateCaller, RecordPlace, SealOutcome};
+use crate::{HomeReplica, LaneMessage, LocateCaller, RecordPlace, SealOutcome, SearchPurpose};
 
 /// A `u64` that comes first is a tag, which pairs a question with its answer.
 pub enum LaneEvent {
@@ -45,6 +45,8 @@ pub enum LaneEvent {
     Witnessed(WitnessRequest),
     ArchiveAnswer(u64, ArchiveAnswer),
     SpoolRead(LocateCaller, RecordPlace),
+    /// `None` if the search has failed.
+    CursorFound(Box<(SearchPurpose, Option<StreamCursor>)>),
 
     /// The memory use of the whole node, not of this lane alone.
     Memory(MemoryUsage),
@@ -107,6 +109,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::SpoolRead(caller, place) => {
                 self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place)))
             }
+            LaneEvent::CursorFound(found) => self.outbox.extend(self.comparisons.finish(found.0, found.1)),
             LaneEvent::Memory(memory) => self.quotas.set_memory(memory),
             LaneEvent::DiskSpace { is_full, snapshot_room } => {
                 self.spools.set_disk_full(is_full);

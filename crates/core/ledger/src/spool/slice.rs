@@ -51,6 +51,18 @@ impl SpoolSlice {
         self.pages.iter_mut().filter(|page| page.bytes.is_none()).map(|page| (page.number, &mut page.bytes))
     }
 
+    /// A slice for each page, so that the pages can be read one at a time. Only the last has a watermark above zero.
+    pub fn into_pages(self) -> impl Iterator<Item = Self> {
+        let Self { from, pages, end, watermark } = self;
+        let ends = Vec::from_iter(pages.iter().skip(1).map(|next| (next.start, 0)).chain([(end, watermark)]));
+        pages.into_iter().zip(ends).map(move |(page, (end, watermark))| Self {
+            from,
+            pages: vec![page],
+            end,
+            watermark,
+        })
+    }
+
     /// Decodes only the first record, for a look-up. `None` if there is none, or its page has not been filled in.
     pub fn first_record(&self) -> Option<Record> {
         let SlicePage { start, bytes, .. } = self.pages.first()?;

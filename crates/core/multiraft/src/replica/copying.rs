@@ -4,8 +4,9 @@
 
 use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, Now, ReplicaId};
+use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
 
+use super::doubt::DOUBT_FORMAT;
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
 use crate::StateMachine;
@@ -149,7 +150,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return false;
         }
         let sender = ReplicaId::from_raft(offer.from);
-        if (is_urgent || !self.lacks_room(&io.room))
+        // A snapshot that could not be installed would only be fetched again and again.
+        if !self.still_doubts(sender.node)
+            && (is_urgent || !self.lacks_room(&io.room))
             && self.fetcher.hear_offer(io.now, &io.room, sender, &header)
             && self.writes.is_recorded(io.log.synced())
             && let Some(machine) = may_fetch(header.range)
@@ -174,15 +177,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Installs a complete snapshot, if it is still needed.
-    pub fn finish_fetch(&mut self, now: Now, log: &mut LogWriter) {
+    pub fn finish_fetch(&mut self, now: Now, log: &mut LogWriter, format: ClusterFormat) {
         let Some(header) = self.fetcher.complete().cloned() else { return };
         if !self.needs(&header) {
-            self.fetcher.abandon();
-        } else if self.state().is_some_and(|state| self.fetcher.lacks(state.history_end())) {
-            self.stop_for_fork(now, log);
-        } else if !self.commit_open_split(&header) {
-            self.fetcher.begin_install();
-            self.stop_serving(now);
+            return self.fetcher.abandon();
+        }
+        match self.state().map(|state| self.fetcher.has(state.history_end())) {
+            Some((_, Some(false))) => self.stop_for_fork(now, log),
+            _ if self.commit_open_split(&header) => {}
+            Some((sender, None)) if format.uses(DOUBT_FORMAT) && !self.may_give_way_to(sender) => {
+                self.fetcher.hold(now)
+            }
+            _ => {
+                self.fetcher.begin_install();
+                self.stop_serving(now);
+            }
         }
     }
 

@@ -11,9 +11,10 @@
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{ClusterFormat, Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
+use super::doubt::DOUBT_FORMAT;
 use super::lifecycle::{Deletion, Fork};
 use crate::StateMachine;
 use crate::codec::encode;
@@ -94,20 +95,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Whether this history lacks that entry. `None` unless it has removed that replica.
-    pub fn lacks(&self, removed: ReplicaId, end: HistoryEnd) -> Option<bool> {
+    /// Says whether this history has that entry. `None` unless it has removed that replica.
+    pub fn history_reply(
+        &self,
+        format: ClusterFormat,
+        removed: ReplicaId,
+        end: HistoryEnd,
+    ) -> Option<MessageBody> {
         let state = self.state().filter(|it| it.membership.has_removed(removed))?;
-        Some(state.lineage.lacks((state.applied, state.hash), end))
+        Some(match state.lineage.has((state.applied, state.hash), end) {
+            None if format.uses(DOUBT_FORMAT) => MessageBody::HistoryUnknown(end),
+            has => MessageBody::HistoryReply { end, is_lacked: has == Some(false) },
+        })
     }
 
-    pub fn take_history_reply(&mut self, now: Now, log: &mut LogWriter, end: HistoryEnd, is_lacked: bool) {
+    pub fn take_history_reply(
+        &mut self,
+        now: Now,
+        log: &mut LogWriter,
+        from: NodeId,
+        end: HistoryEnd,
+        has: Option<bool>,
+    ) {
         if self.state().is_none_or(|state| state.history_end() != end) || self.fetcher.is_installing() {
             return;
         }
-        if is_lacked {
+        if has == Some(false) {
             self.lifecycle.transition(|it| it.reinstate());
             self.stop_for_fork(now, log);
-        } else {
+        } else if has.is_some() || self.may_give_way_to(from) {
             self.deletion = Deletion::SafeUpTo(end);
         }
     }

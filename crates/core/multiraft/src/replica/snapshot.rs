@@ -369,9 +369,17 @@ impl<M: StateMachine, D: Disk> Fetcher<M, D> {
         self.fetch.as_ref().filter(|it| it.is_complete() && !it.is_installing).map(|fetch| &fetch.header)
     }
 
-    /// Whether the snapshot is known to be of a history without that entry.
-    pub(super) fn lacks(&self, end: HistoryEnd) -> bool {
-        self.fetch.as_ref().is_some_and(|it| it.lineage.lacks((it.header.position, it.header.hash), end))
+    /// The complete snapshot's sender, and whether its history has that entry, if that is known.
+    pub(super) fn has(&self, end: HistoryEnd) -> (NodeId, Option<bool>) {
+        let Fetch { sender, lineage, header, .. } = self.fetch.as_ref().expect("it is complete");
+        (sender.node, lineage.has((header.position, header.hash), end))
+    }
+
+    /// Keeps a complete snapshot that may not be installed yet, but not for so long that other groups' fetches would starve.
+    pub(super) fn hold(&mut self, now: Now) {
+        if self.fetch.as_ref().is_some_and(|it| now > it.last_piece + FETCH_TIMEOUT) {
+            self.abandon();
+        }
     }
 
     /// Has the disk put the complete snapshot in place of the old checkpoint.

@@ -324,6 +324,11 @@ impl Mirrors {
         self.on_first(|store| store.segment_holding(epoch, shard, position, serial), Option::is_some).await
     }
 
+    /// See [`Archive::cursor_like`].
+    pub async fn cursor_like(&self, other: &StreamCursor) -> Result<Option<StreamCursor>> {
+        self.on_first(|store| store.cursor_like(other), Option::is_some).await
+    }
+
     /// See [`Archive::read_records`].
     pub async fn read_records(
         &self,

@@ -5,7 +5,11 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-on_both_stores!(a_stream_is_read_from_any_position_in_pieces, a_search_by_time_skips_nothing_that_is_wanted);
+on_both_stores!(
+    the_cursor_at_any_position_is_found,
+    a_stream_is_read_from_any_position_in_pieces,
+    a_search_by_time_skips_nothing_that_is_wanted
+);
 
 /// Long segments, a short one, and one that is only a split. Returns the records and the new shard's origin.
 async fn fill(archive: &Archive) -> (Vec<Record>, StreamCursor) {
@@ -33,6 +37,17 @@ async fn a_stream_is_read_from_any_position_in_pieces(site: &TestArchive) {
             read.extend(piece);
         }
         assert!(read == records[start as usize..], "from {start}");
+    }
+}
+
+async fn the_cursor_at_any_position_is_found(site: &TestArchive) {
+    let archive = site.open().await;
+    let (records, _) = fill(&archive).await;
+    for position in [0, 1, 65_536, 70_009, 70_010, 70_011, 150_000, 150_001] {
+        let mut cursor = origin();
+        records[..position].iter().for_each(|record| cursor.advance(record).unwrap());
+        let found = archive.cursor_like(&StreamCursor { hash: [0; 32], ..cursor }).await.unwrap();
+        assert_eq!(found, (position < records.len()).then_some(cursor), "at {position}");
     }
 }
 

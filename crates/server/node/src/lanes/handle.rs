@@ -225,6 +225,15 @@ impl ArchivingLanes for Lanes {
         self.0[self.index_of(group.lane_key())].tell(LaneEvent::SpoolRead(caller, place));
     }
 
+    fn finish_cursor_search(
+        &self,
+        purpose: tollgate_lane::SearchPurpose,
+        found: Option<tollgate_archive::StreamCursor>,
+    ) {
+        self.0[self.index_of(purpose.group().lane_key())]
+            .tell(LaneEvent::CursorFound(Box::new((purpose, found))));
+    }
+
     fn bear_witness(&self, request: WitnessRequest) {
         self.0[self.index_of(request.group.lane_key())].tell(LaneEvent::Witnessed(request));
     }

@@ -296,6 +296,7 @@ impl<'a> LaneRunner<'a> {
                 archive::start_query(archiver, self.index, (tag, client, payment))
             }
             LaneEffect::ReadSpool(read) => archive::start_spool_read(archiver, read),
+            LaneEffect::FindCursor(search) => archive::start_cursor_search(archiver, *search),
             LaneEffect::LackedWitnesses => archiver.doubt(),
             LaneEffect::ViewChanged => self.shared.view.publish(self.lane.view()),
             LaneEffect::Outcome(tag, outcome) => self.commands.reply(tag, *outcome),

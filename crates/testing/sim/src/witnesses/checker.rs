@@ -51,6 +51,12 @@ impl WitnessChecker {
         }
     }
 
+    /// Lets a test bring in a disk of another history, as long as that applies nothing new.
+    #[cfg(test)]
+    pub fn forget_hashes(&mut self) {
+        self.hashes.clear();
+    }
+
     /// Looks at the replicas of a lane that has just been polled. A group's first state is for its source to mark.
     pub fn watch(&mut self, node: NodeId, statuses: &[ReplicaStatus]) {
         for status in statuses {

@@ -35,6 +35,8 @@ pub struct Cluster {
     pub unmarkable: String,
     /// Nor does one that reads a mark, if this is set. Probes still do.
     pub stops_reads: bool,
+    /// While this is set, no two machines can be compared, as when that needs an archive that is down.
+    pub keeps_doubts: bool,
     pub in_flight: Vec<(Name, Name, Packet)>,
     /// What a cut link has stopped. It arrives late if it is put back in flight.
     pub stopped: Vec<(Name, Name, Packet)>,
@@ -68,6 +70,7 @@ impl Cluster {
             links: None,
             unmarkable: String::new(),
             stops_reads: false,
+            keeps_doubts: false,
             in_flight: Vec::new(),
             stopped: Vec::new(),
             history: BTreeMap::new(),
@@ -177,8 +180,32 @@ impl Cluster {
                 );
             }
         }
+        self.settle_doubts();
         let exits = self.processes.extract_if(.., |_, it| it.host.superseded().is_some());
         self.exited.extend(exits.map(|(name, process)| (name, process.disk.drive.borrow().backup())));
+    }
+
+    /// Does for tapes what a lane does for the streams of shards.
+    fn settle_doubts(&mut self) {
+        let awake = || self.processes.iter().filter(|(_, it)| !it.is_paused && !self.keeps_doubts);
+        let mut verdicts = Vec::new();
+        for (&name, asker) in awake() {
+            for (group, doubt) in asker.host.doubts() {
+                let is_linked = |to| {
+                    self.links.as_ref().is_none_or(|it| it.contains(&(name, to)) && it.contains(&(to, name)))
+                };
+                let may_answer = |to| {
+                    self.status(to, group).is_some_and(|it| it.applied >= doubt.applied && !it.has_forked)
+                };
+                for (_, member) in awake()
+                    .filter(|(to, _)| node(**to) == doubt.member && is_linked(**to) && may_answer(**to))
+                {
+                    let [own, theirs] = [asker, member].map(|it| &it.host.machine(group).unwrap().words);
+                    verdicts.push((name, Input::Settle(group, doubt, theirs.starts_with(own))));
+                }
+            }
+        }
+        verdicts.into_iter().for_each(|(name, verdict)| drop(self.at(name).take(verdict)));
     }
 
     pub fn run(&mut self, seconds: f32) {

@@ -2,7 +2,7 @@
 
 use std::{iter, time::Duration};
 
-use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning};
+use tollgate_multiraft::{Doubt, FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
     ClusterFormat, FORMAT, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
@@ -43,6 +43,7 @@ pub enum Input {
     Abandon(Abandonment),
     Rebuild(Vec<NodeId>, Vec<Abandonment>),
     Spares(StandIns),
+    Settle(GroupId, Doubt, bool),
 }
 
 #[derive(Clone)]
@@ -113,6 +114,7 @@ impl Process {
             Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),
             Input::Rebuild(lost, abandonments) => self.host.rebuild_without(&lost, abandonments),
             Input::Spares(spares) => self.host.set_spare_witnesses(spares),
+            Input::Settle(group, doubt, is_held) => self.host.settle_doubt(group, doubt, is_held),
             Input::Hang(hangs) => self.hangs = hangs,
             Input::Work(queue) => (0..100).for_each(|_| self.work(queue)),
             Input::Wake(after) => self.now += after,

@@ -29,6 +29,10 @@ impl StateMachine for Tape {
         self.words.push(String::from_utf8(entry.to_vec()).unwrap());
     }
 
+    fn may_have_only_copy(&self) -> bool {
+        !self.words.is_empty()
+    }
+
     fn split(&mut self, _: u32) -> Self {
         Self { words: self.words.clone(), ..Self::default() }
     }

@@ -141,19 +141,62 @@ fn a_history_that_parted_within_a_term_neither_replaces_nor_deletes_a_replica() 
     }
 }
 
-#[test]
-fn nor_does_it_replace_an_absent_replica_that_came_back_only_for_a_moment() {
+/// `c` is absent, and comes back just long enough to apply `x`, which the others then forget.
+fn lose_a_short_return() -> Cluster {
     let mut cluster = Cluster::form_with(3, short_logs());
     cluster.only("ab123", "123");
     cluster.run(2.0);
-    let mut cluster = part_within_a_term(cluster, |cluster| {
+    part_within_a_term(cluster, |cluster| {
         cluster.commit("x");
         cluster.heal();
         cluster.until(|cluster| cluster.holds('c', SHARD, "x"));
-    });
+    })
+}
+
+#[track_caller]
+fn assert_kept_at_c(cluster: &Cluster, has_forked: bool) {
+    assert!(cluster.holds('c', SHARD, "x"), "the only copy is gone");
+    assert_eq!(cluster.status('c', SHARD).is_some_and(|it| it.has_forked), has_forked);
+}
+
+#[test]
+fn nor_does_it_replace_an_absent_replica_that_came_back_only_for_a_moment() {
+    let mut cluster = lose_a_short_return();
     cluster.heal();
-    cluster.run(10.0);
-    tollgate_known_bug::known_bug("fork-during-an-absence", "the only copy", || {
-        assert!(cluster.holds('c', SHARD, "x"), "the only copy is overwritten")
-    });
+    for _start in 0..2 {
+        cluster.run(10.0);
+        assert_kept_at_c(&cluster, true);
+        cluster.restart('c');
+    }
+}
+
+#[test]
+fn such_a_replica_waits_until_it_can_be_compared_even_if_it_is_removed() {
+    for is_removed in [false, true] {
+        let mut cluster = lose_a_short_return();
+        cluster.keeps_doubts = true;
+        if is_removed {
+            cluster.change(SHARD, ChangeKind::Drop(node('c')));
+        }
+        cluster.heal();
+        cluster.run(20.0);
+        assert_kept_at_c(&cluster, false);
+        assert!(cluster.at('c').host.doubts().count() == 1);
+        cluster.keeps_doubts = false;
+        cluster.run(1.0);
+        assert_kept_at_c(&cluster, true);
+    }
+}
+
+#[test]
+fn a_replica_that_has_only_been_absent_needs_no_comparison() {
+    let mut cluster = Cluster::form_with(3, short_logs());
+    cluster.keeps_doubts = true;
+    cluster.commit("x");
+    cluster.only("ab123", "123");
+    (0..4400).for_each(|number| cluster.commit(&number.to_string()));
+    cluster.run(5.0);
+    cluster.heal();
+    cluster.run(2.0);
+    assert!(cluster.holds('c', SHARD, "4399") && cluster.at('c').host.machine(SHARD).unwrap().was_loaded);
 }
