@@ -369,4 +369,24 @@ mod tests {
             assert_eq!([mix.inputs, mix.outputs, mix.signatures], [2 * mix.payments; 3]);
         }
     }
+
+    /// Figures are compared between releases, so a workload file must go on giving the same payments.
+    #[test]
+    fn a_seed_gives_the_payments_that_it_always_gave() {
+        let steady = Workload::parse(include_str!("../../../../../workloads/steady.toml")).unwrap();
+        let digests = [Workload::retail(), Workload::pairs(), steady].map(|workload| {
+            let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
+            let stock = Stock::new(ledger, &workload, 20_000, 7).unwrap().expiring(Expiry(1 << 30));
+            let coins = OwnerCoins::new(&stock, LoadPart::WHOLE, 20_000);
+            let mut generator = PaymentGenerator::new(workload.into(), stock.into(), coins, 1000.0, 3);
+            let mut digest = Sha256::new();
+            for _ in 0..30_000 {
+                let turn = generator.next_turn(Expiry(1 << 30), &HashSet::new()).unwrap();
+                digest.update(turn.payment.submission());
+                turn.rival.iter().chain(&turn.forgery).for_each(|it| digest.update(it.submission()));
+            }
+            u64::from_be_bytes(*digest.finalize().first_chunk().unwrap())
+        });
+        assert_eq!(digests, [8604699281137321564, 16970509900838621699, 8162648196944702241]);
+    }
 }
