@@ -26,6 +26,7 @@ mod minting;
 mod part;
 mod stock;
 mod target;
+mod tokens;
 mod workload;
 
 pub use indicatif::ProgressBar;
@@ -37,4 +38,5 @@ pub use minting::{mint_idle_coins, mint_stock};
 pub use part::LoadPart;
 pub use stock::Stock;
 pub use target::{audit_when_quiet, endpoints_of, ensure_worthless};
-pub use workload::{Counts, Extra, Workload};
+pub use tokens::Tokens;
+pub use workload::{Chains, Counts, Extra, Impatience, Shapes, Workload};

@@ -89,7 +89,7 @@ impl Stock {
         seed: u64,
         secret: Option<[u8; 32]>,
     ) -> Result<Self> {
-        let each = u64::from(workload.inputs.most().max(FEWEST_COINS_PER_OWNER));
+        let each = u64::from(workload.most_inputs().max(FEWEST_COINS_PER_OWNER));
         ensure!(coins >= 2 * each, "this workload needs at least {} coins", 2 * each);
         let owners = (coins / each).min(workload.owners.into());
         let expand = |owner| {

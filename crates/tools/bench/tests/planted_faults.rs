@@ -17,6 +17,8 @@ use tollgate_payment::{
 use tollgate_topology::ClientId;
 
 const RETRY: Retry = Retry::new(RetryReason::Overloaded, 300);
+const SHAPES: &str = "shapes = [{ inputs = 1, outputs = 2, share = 1 }]";
+const CHAINS: &str = "chains = { share = 0.7, children_first = 0.2, late_ms = 100 }";
 
 #[derive(Clone, Copy, PartialEq)]
 enum PlantedFault {
@@ -29,6 +31,8 @@ enum PlantedFault {
     NeverDecidesSome,
     /// No fault: it stalls some payments until they expire.
     LetsSomeExpire,
+    /// The same, but it accepts their children.
+    AcceptsOrphans,
     ExpiresSomeEarly,
     CallsAcceptedPaymentsExpired,
 }
@@ -77,7 +81,7 @@ impl FaultyLedger {
             PlantedFault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
             PlantedFault::NeverDecidesSome if id.0[16] < 64 => return Verdict::Retry(RETRY),
             PlantedFault::ExpiresSomeEarly if id.0[16] < 64 => return Verdict::EXPIRED,
-            PlantedFault::LetsSomeExpire if !self.accepted.contains(&id) => {
+            PlantedFault::LetsSomeExpire | PlantedFault::AcceptsOrphans if !self.accepted.contains(&id) => {
                 if id.expiry() < Expiry::after(Duration::ZERO) {
                     return Verdict::EXPIRED;
                 } else if id.0[16] < 16 {
@@ -90,7 +94,7 @@ impl FaultyLedger {
             return Verdict::Accepted;
         }
         let is_spent: Option<Vec<_>> = payment.inputs().map(|input| self.is_spent.get(&input.coin)).collect();
-        let Some(is_spent) = is_spent else {
+        let Some(is_spent) = is_spent.or((self.fault == PlantedFault::AcceptsOrphans).then(Vec::new)) else {
             return Verdict::Retry(Retry { reason: RetryReason::ParentUnseen, ..RETRY });
         };
         if is_spent.contains(&&true) && self.fault != PlantedFault::SpendsTwice {
@@ -130,6 +134,19 @@ async fn serve(node: FaultyNode) -> Endpoint {
 
 /// A thousand retail payments, with many more extras than usual.
 async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
+    let mut workload = Workload::retail();
+    (workload.extra.rivals, workload.extra.forgeries, workload.extra.resubmissions) = (0.05, 0.05, 0.05);
+    run_part(workload, LoadPart::WHOLE, fault, with_a_hung_node).await
+}
+
+/// A thousand payments of one input and two outputs, with these further keys.
+async fn run_keys(keys: &str, fault: PlantedFault) -> Tally {
+    let workload = Workload::parse(&format!("{SHAPES}\n{keys}")).unwrap();
+    run_part(workload, LoadPart::WHOLE, fault, false).await
+}
+
+/// No other part is imported.
+async fn run_part(workload: Workload, part: LoadPart, fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     let issuer = SecretKey::from_seed(&[1; 32]);
     let ledger = Ledger { id: LedgerId([2; 16]), issuer: issuer.public() };
     let verifier = Verifier::new(ledger, Backend::fastest(), [3; 32]);
@@ -137,25 +154,23 @@ async fn run(fault: PlantedFault, with_a_hung_node: bool) -> Tally {
     let ledger_state = Arc::new(Mutex::new(FaultyLedger { fault, verifier, accepted, deferred, is_spent }));
     let mut endpoints = vec![serve(FaultyNode(ledger, Some(ledger_state))).await];
 
-    let mut workload = Workload::retail();
-    (workload.extra.rivals, workload.extra.forgeries, workload.extra.resubmissions) = (0.05, 0.05, 0.05);
     let stock = Arc::new(Stock::new(ledger, &workload, 10_000, 4).unwrap());
-    mint_stock(&endpoints, &issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await.unwrap();
+    mint_stock(&endpoints, &issuer, &stock, part, &ProgressBar::hidden()).await.unwrap();
     if with_a_hung_node {
         endpoints.push(serve(FaultyNode(ledger, None)).await);
     }
     let mut plan = Plan::new(1000, 1);
-    if fault == PlantedFault::NeverDecidesSome {
+    if fault == PlantedFault::NeverDecidesSome || part != LoadPart::WHOLE {
         plan.patience = Duration::from_secs(1);
     }
     // The children of a payment that was wrongly called expired are never decided, so the load waits all this time.
     if fault == PlantedFault::ExpiresSomeEarly {
         plan.patience = Duration::from_secs(10);
     }
-    if fault == PlantedFault::LetsSomeExpire {
+    if matches!(fault, PlantedFault::LetsSomeExpire | PlantedFault::AcceptsOrphans) {
         (plan.seconds, plan.lifetime) = (5, Duration::from_secs(1));
     }
-    Load::new(workload, stock, LoadPart::WHOLE, 2).unwrap().run(&endpoints, plan).await.unwrap().1
+    Load::new(workload, stock, part, 2).unwrap().run(&endpoints, plan).await.unwrap().1
 }
 
 #[tokio::test]
@@ -201,4 +216,58 @@ async fn a_payment_that_is_never_decided_is_infinitely_slow() {
     let tally = run(PlantedFault::NeverDecidesSome, false).await;
     assert_eq!(tally.window().quantile_ms(0.99), NEVER_MS);
     assert_eq!(tally.window().unanswered() + tally.accepted, 1000);
+}
+
+#[tokio::test]
+async fn a_load_machine_asks_only_about_the_mints_that_it_imported() {
+    let tally = run_part(Workload::retail(), "1/2".parse().unwrap(), PlantedFault::None, false).await;
+    assert!(tally.mix.status_queries > 400);
+    assert_eq!(tally.violations, 0, "{:?}", tally.examples);
+}
+
+#[tokio::test]
+async fn a_storm_has_one_winner_and_counts_once() {
+    let storms = "extra = { rivals = 0.02, rivals_each = 100 }";
+    let tally = run_keys(storms, PlantedFault::None).await;
+    assert_eq!((tally.accepted, tally.left_open, tally.violations), (1000, 0, 0), "{:?}", tally.examples);
+    assert!(tally.mix.rivals >= 500);
+    let tally = run_keys(storms, PlantedFault::SpendsTwice).await;
+    assert_eq!(tally.violations, tally.mix.rivals / 100);
+    assert!(tally.examples[0].contains("101 were accepted"), "{:?}", tally.examples);
+}
+
+#[tokio::test]
+async fn children_really_come_before_their_parents() {
+    let tally = run_keys(CHAINS, PlantedFault::None).await;
+    assert_eq!((tally.accepted, tally.left_open, tally.violations), (1000, 0, 0), "{:?}", tally.examples);
+    assert!(tally.mix.late_parents > 100 && tally.retries[&RetryReason::ParentUnseen] > 100, "{tally:?}");
+}
+
+#[tokio::test]
+async fn a_chain_goes_down_with_a_link_that_expires() {
+    let tally = run_keys(CHAINS, PlantedFault::LetsSomeExpire).await;
+    assert_eq!((tally.left_open, tally.violations), (0, 0), "{:?}", tally.examples);
+    assert!(tally.expired > 0 && tally.accepted + tally.expired == 5000);
+    let examples = run_keys(CHAINS, PlantedFault::AcceptsOrphans).await.examples;
+    assert!(examples.iter().any(|example| example.contains("both expired and accepted")), "{examples:?}");
+}
+
+#[tokio::test]
+async fn slow_answers_draw_polls_and_resends() {
+    let impatience = "impatience = { poll_ms = 50, resend_ms = 150, for_ms = 150 }";
+    let tally = run_keys(impatience, PlantedFault::NeverDecidesSome).await;
+    let (slow, mix) = (tally.window().unanswered(), tally.mix);
+    assert!(slow > 150 && mix.impatient_polls >= 3 * slow && mix.impatient_resends >= slow, "{mix:?}");
+    assert_eq!(tally.violations, 0, "{:?}", tally.examples);
+}
+
+#[tokio::test]
+async fn each_group_has_its_own_rate_mix_and_verdict() {
+    let groups = format!(
+        "[groups.forger]\nshare = 0.25\n{SHAPES}\nextra.forgeries = 4\n[groups.slow]\nper_s = 7\n{SHAPES}"
+    );
+    let tally = run_keys(&groups, PlantedFault::SkipsSignatures).await;
+    let figures = |name: &str| (tally.groups[name].accepted, tally.groups[name].mix.forgeries);
+    assert_eq!(["main", "forger", "slow"].map(figures), [(1000, 0), (250, 1000), (7, 0)]);
+    assert_eq!((tally.accepted, tally.violations, tally.groups["forger"].violations), (1257, 1000, 1000));
 }

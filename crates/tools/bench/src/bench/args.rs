@@ -44,7 +44,7 @@ pub(super) enum BenchCommand {
 
 #[derive(clap::Args)]
 pub(super) struct BenchOptions {
-    /// `retail`, `gateways`, `pairs`, or a TOML file like those in workloads/
+    /// `retail`, `gateways`, `pairs`, `payday`, `ticket-sale`, `after-outage`, or a TOML file like those in workloads/
     #[arg(long, default_value = "retail")]
     pub workload: String,
     /// How many coins to start with
@@ -53,7 +53,7 @@ pub(super) struct BenchOptions {
     /// How many more coins to import, which the load never spends. Wide mints create them many times faster
     #[arg(long, default_value_t = 0, value_name = "COINS")]
     pub idle_coins: u64,
-    /// Payments a second from this machine. Several rates, with commas, run in turn on the same ledger
+    /// Payments a second from this machine, by the workload's main group. Several rates, with commas, run in turn on the same ledger
     #[arg(long, default_value = "10000", value_delimiter = ',', value_parser = value_parser!(u64).range(1..1 << 32))]
     pub rate: Vec<u64>,
     /// Then search for the highest rate with p99 within 100 ms and no growing backlog
@@ -71,7 +71,7 @@ pub(super) struct BenchOptions {
     /// The seed from which the owners, coins and payments are derived [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Threads that send [default: as the rate needs and the machine allows]
+    /// Threads that send for the main group [default: as the rate needs and the machine allows]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// How many endpoints each client uses at once [default: 3 for a gateway; otherwise enough to give each node 3 links]
@@ -118,7 +118,7 @@ pub(super) struct LocalArgs {
     /// A key of node.toml and its value, for every node
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
-    /// Use TLS and credentials on the public API too
+    /// Use TLS and credentials on the public API too. A workload with groups or tokens implies it
     #[arg(long)]
     pub secure: bool,
     /// Encode every payment for the archive and then throw it away, for a run whose archive the disk cannot hold

@@ -10,7 +10,7 @@ use super::results::Measurement;
 use super::traces::TraceSummary;
 use super::usage::Usage;
 use crate::display::{millis, whole};
-use crate::{Second, SentMix};
+use crate::{Second, SentMix, Tally};
 
 const P99_LIMIT_MS: f64 = 100.0;
 /// The backlog counts as growing if it stays above what the latency limit allows, through this many seconds at the end
@@ -24,12 +24,15 @@ pub struct Figures {
     pub seconds: usize,
     /// Whether p99 was within the limit, with no growing backlog, and every payment rightly answered.
     pub held: bool,
+    /// What all groups planned to send, in the mean.
+    pub offered_per_s: f64,
     pub accepted_per_s: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
     pub worst_10s_p99_ms: f64,
+    pub look_up_p99_ms: f64,
     pub unanswered: u64,
     /// Payments that expired. Those planned within the window also count as unanswered.
     pub expired: u64,
@@ -54,6 +57,45 @@ pub struct Figures {
     pub generator_worst_lag_ms: f64,
     pub mix: SentMix,
     pub traces: Option<TraceSummary>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<String, GroupFigures>,
+}
+
+/// What one group of clients saw.
+#[derive(Debug, Clone, Serialize)]
+pub struct GroupFigures {
+    pub offered_per_s: f64,
+    pub accepted_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub look_up_p99_ms: f64,
+    pub unanswered: u64,
+    pub retries: BTreeMap<RetryReason, u64>,
+    pub failovers: u64,
+    pub generator_worst_lag_ms: f64,
+    pub mix: SentMix,
+    pub accepted_each_second: Vec<u64>,
+    pub p99_ms_each_second: Vec<f64>,
+}
+
+impl GroupFigures {
+    fn of(tally: &Tally) -> Self {
+        let window = tally.window();
+        Self {
+            offered_per_s: tally.offered_per_s(),
+            accepted_per_s: tally.accepted_per_s(),
+            p50_ms: window.quantile_ms(0.5),
+            p99_ms: window.quantile_ms(0.99),
+            look_up_p99_ms: tally.look_ups.quantile_ms(0.99),
+            unanswered: window.unanswered(),
+            retries: tally.retries.clone(),
+            failovers: tally.failovers,
+            generator_worst_lag_ms: window.send_lag_ms,
+            mix: tally.mix,
+            accepted_each_second: tally.seconds.iter().map(|second| second.accepted).collect(),
+            p99_ms_each_second: tally.seconds.iter().map(|second| second.quantile_ms(0.99)).collect(),
+        }
+    }
 }
 
 /// A run over time. The first six fields have a value for each second, and the others for each interval between
@@ -91,16 +133,18 @@ impl Figures {
         };
         let (node_cpu, witness_cpu) = (Vec::from_iter(cpu_of(true)), Vec::from_iter(cpu_of(false)));
         let p99_ms = window.quantile_ms(0.99);
-        let usual_backlog = (run.rate as f64 * P99_LIMIT_MS / 1e3).ceil() as u64;
+        let usual_backlog = (tally.offered_per_s().max(run.rate as f64) * P99_LIMIT_MS / 1e3).ceil() as u64;
         let keeps_up =
             tally.seconds.iter().rev().take(LAST_SECONDS).any(|second| second.backlog <= usual_backlog);
         Self {
             rate: run.rate,
             seconds: tally.seconds.len(),
             held: p99_ms <= P99_LIMIT_MS && keeps_up && window.unanswered() == 0 && tally.violations == 0,
+            offered_per_s: tally.offered_per_s(),
             accepted_per_s: tally.accepted_per_s(),
             p50_ms: window.quantile_ms(0.5),
             p99_ms,
+            look_up_p99_ms: tally.look_ups.quantile_ms(0.99),
             p999_ms: window.quantile_ms(0.999),
             max_ms: window.quantile_ms(1.0),
             worst_10s_p99_ms: tally.worst_p99_ms(10),
@@ -125,6 +169,11 @@ impl Figures {
             generator_worst_lag_ms: window.send_lag_ms,
             mix: tally.mix,
             traces: run.traces.clone(),
+            groups: tally
+                .groups
+                .iter()
+                .map(|(name, tally)| (name.clone(), GroupFigures::of(tally)))
+                .collect(),
         }
     }
 }
@@ -186,6 +235,16 @@ impl fmt::Display for Figures {
             f,
             "  latency    p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; p99 of the worst 10 s {worst}"
         )?;
+        for (name, group) in &self.groups {
+            let rate =
+                |per_s: f64| if per_s < 10.0 { format!("{per_s:.1}") } else { whole(per_s).to_string() };
+            let [accepted, offered] = [group.accepted_per_s, group.offered_per_s].map(rate);
+            let [p50, p99] = [group.p50_ms, group.p99_ms].map(millis);
+            writeln!(
+                f,
+                "  group      {name}: {accepted} of {offered} a second accepted; p50 {p50}, p99 {p99}"
+            )?;
+        }
         if let Some(cpu) = self.server_cpu_us_per_payment {
             let [packets, disk, memory] =
                 [self.packets_per_payment, self.disk_bytes_per_payment, self.memory_bytes_per_coin]

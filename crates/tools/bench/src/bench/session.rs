@@ -22,10 +22,10 @@ use super::machine::{self, Machine};
 use super::results::{Measurement, Results, Setup};
 use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
-use crate::minting::mint_idle_coins;
+use crate::minting::{await_all_parts, mint_idle_coins};
 use crate::{
-    Conduct, Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, ensure_worthless,
-    mint_stock,
+    Conduct, Load, Plan, RunningLoad, Stock, Tokens, Workload, audit_when_quiet, endpoints_of,
+    ensure_worthless, mint_stock,
 };
 
 /// A hung node must not make the next run miss its start.
@@ -43,6 +43,10 @@ const SHORTEST_LIFETIME_S: u64 = 240;
 const MOST_THREADS: u64 = 8;
 /// A second's outputs, about two for each payment, must fit in half of the coins.
 const FEWEST_COINS_PER_RATE: u64 = 5;
+/// A gateway needs one link. The room that is planned for links can be stretched by a quarter.
+const LEAST_ROOM_FOR_LINKS: f64 = 0.8;
+/// The clients' tokens outlast the runs that were asked for by this much, which leaves time to search for the capacity.
+const TOKENS_LAST_S: u64 = 86_400;
 
 struct BenchSession<'a> {
     options: &'a BenchOptions,
@@ -50,6 +54,7 @@ struct BenchSession<'a> {
     cluster: Option<LocalCluster>,
     endpoints: Vec<Endpoint>,
     admins: BTreeMap<String, Admin>,
+    tokens: Tokens,
 }
 
 pub async fn run(options: &BenchOptions) -> Result<Results> {
@@ -57,7 +62,8 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
     let (machine, reference_verify_us) = (Machine::this_one(), machine::reference_verify_us());
     // Hundreds of gateways can need more sockets than the usual soft limit allows.
     tollgate_process::allow_many_files();
-    let mut session = BenchSession::open(options).await?;
+    let mut session = BenchSession::open(options, &workload).await?;
+    session.check_room(&workload).await?;
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -108,15 +114,16 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
     };
     let mut results = Results { setup, runs: Vec::new(), audit_failures: None };
     if !options.remote.import_only {
+        session.prepare_clients(&results.setup.workload_definition, &stock).await?;
         session.measure_all(load, &mut results).await?;
     }
     Ok(Results { audit_failures: session.audit().await, ..results })
 }
 
 impl<'a> BenchSession<'a> {
-    async fn open(options: &'a BenchOptions) -> Result<Self> {
+    async fn open(options: &'a BenchOptions, workload: &Workload) -> Result<Self> {
         let cluster = if options.connect.endpoints.is_empty() {
-            Some(start_cluster(&options.local, options.trace_one_in).await?)
+            Some(start_cluster(&options.local, options.trace_one_in, workload.has_own_tokens()).await?)
         } else {
             None
         };
@@ -133,7 +140,38 @@ impl<'a> BenchSession<'a> {
                 None => endpoint,
             };
         let endpoints = endpoints.into_iter().map(with_zone).collect();
-        Ok(Self { options, cluster, endpoints, admins })
+        Ok(Self { options, cluster, endpoints, admins, tokens: Tokens::default() })
+    }
+
+    /// Refuses a workload whose clients this cluster cannot tell apart, or would not let in.
+    async fn check_room(&self, workload: &Workload) -> Result<()> {
+        ensure!(
+            !workload.has_own_tokens() || self.endpoints[0].token().is_some(),
+            "this workload's clients have tokens of their own, so it needs a secure cluster and an admin's token"
+        );
+        let (nodes, machines) = (self.count_nodes().await, self.options.remote.part.count());
+        for (name, group) in workload.all_groups().filter(|(_, group)| group.gateways.is_some()) {
+            ensure!(
+                workload.room_for_links(group, nodes, machines) >= LEAST_ROOM_FOR_LINKS,
+                "{nodes} nodes have no room for the gateways of the group {name}. Each has room for 250 for each \
+                 of a group's `tokens`, 500 from one load machine, and 1,750 in all"
+            );
+        }
+        Ok(())
+    }
+
+    /// Issues the clients' tokens, and waits for the coins that this process did not import itself.
+    async fn prepare_clients(&mut self, workload: &Workload, stock: &Stock) -> Result<()> {
+        let BenchOptions { rate, warm_up, seconds, remote, .. } = self.options;
+        if workload.has_own_tokens() {
+            let valid_for = Duration::from_secs(TOKENS_LAST_S + rate.len() as u64 * (warm_up + seconds));
+            self.tokens = Tokens::issue(&self.endpoints, workload, remote.part, valid_for).await?;
+        }
+        if remote.skip_import || remote.part.count() > 1 {
+            let start_at = remote.start_at.map(|time| UNIX_EPOCH + Duration::from_secs(time));
+            await_all_parts(&self.endpoints, stock, remote.part, start_at).await?;
+        }
+        Ok(())
     }
 
     /// Counts the cluster's nodes, which may be more than the endpoints that we send to.
@@ -219,6 +257,7 @@ impl<'a> BenchSession<'a> {
         let after_first_s = results.runs.len() as u64 * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
+            tokens: self.tokens.clone(),
             signs_ahead: signs_ahead(self.options, &results.setup.workload_definition, rate),
             lifetime: Duration::from_secs(self.options.expire_after),
             sampling: Sampling::one_in(self.options.trace_one_in),
@@ -238,7 +277,7 @@ impl<'a> BenchSession<'a> {
             first.witnesses().await.map_or(0, |all| all.witnesses.iter().filter(|it| it.up).count());
         let conduct = Conduct::Sdk { nodes, links: self.options.links.map(usize::from) };
         if plan.signs_ahead {
-            eprintln!("Signing {} payments.", whole((rate * (warm_up_s + seconds)) as f64));
+            eprintln!("Signing the payments of {} s.", warm_up_s + seconds);
         }
         let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
         if let Some(notes) = &self.options.remote.resume {
@@ -307,7 +346,7 @@ impl<'a> BenchSession<'a> {
 
 /// Signing ahead leaves a local cluster the cores that signing would take. On a load machine it would gain nothing.
 fn signs_ahead(options: &BenchOptions, workload: &Workload, rate: u64) -> bool {
-    let bytes = (rate * (options.warm_up + options.seconds)) as f64 * workload.bytes_signed_ahead();
+    let bytes = (options.warm_up + options.seconds) as f64 * workload.bytes_signed_ahead(rate);
     options.connect.endpoints.is_empty()
         && options.expire_after >= SHORTEST_LIFETIME_S
         && bytes <= (tollgate_process::limits::memory_bytes() / MEMORY_ONE_IN) as f64
@@ -320,14 +359,15 @@ fn threads(options: &BenchOptions, workload: &Workload) -> usize {
     let needed = match options.rate.iter().max() {
         Some(rate) if !options.capacity && options.remote.resume.is_none() => {
             let is_light = signs_ahead(options, workload, *rate) && workload.gateways.is_none();
-            rate.div_ceil(if is_light { SIGNED_RATE_PER_THREAD } else { RATE_PER_THREAD })
+            let top_rate = (*rate as f64 * workload.top_level()) as u64;
+            top_rate.div_ceil(if is_light { SIGNED_RATE_PER_THREAD } else { RATE_PER_THREAD })
         }
         _ => MOST_THREADS,
     };
     options.threads.map_or(room.min(needed.min(MOST_THREADS) as usize).max(1), usize::from)
 }
 
-async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalCluster> {
+async fn start_cluster(local: &LocalArgs, trace_one_in: u32, needs_tokens: bool) -> Result<LocalCluster> {
     let setting = |text: &String| {
         let (key, value) = text.split_once('=').with_context(|| format!("--set {text} is not KEY=VALUE"))?;
         Ok((key.to_owned(), value.to_owned()))
@@ -342,7 +382,7 @@ async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalClus
     let spec = Spec {
         witnesses: local.witnesses,
         shards: local.shards,
-        secure: local.secure,
+        secure: local.secure || needs_tokens,
         settings,
         archive: local.stores.first_chunk().cloned(),
         discards_payments: local.discard_archive,

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::distr::weighted::WeightedIndex;
@@ -15,13 +16,14 @@ use tollgate_payment::{ClientRequest, ClientResponse};
 
 use super::network::OwnNetwork;
 use super::tracker::RequestRole;
-use crate::{LoadPart, Workload};
+use crate::LoadPart;
+use crate::workload::Gateways;
 
 /// A node answers each link in packets of its own, so it should have few. With fewer than this, the threads could not
 /// move load away from a slow node.
 const LINKS_PER_NODE: usize = 3;
-/// All gateways share a token, and a node allows one token 256 streams. So on a small cluster each has fewer links.
-const MOST_GATEWAY_LINKS_PER_NODE: usize = 200;
+/// More would make handshakes slow, and a client opens further links beside a slow one.
+const CONNECTING_AT_ONCE: usize = 32;
 
 /// Sees every [`Exchange`] as it ends, a batch at a time. It is called from several threads, and its time counts
 /// as latency.
@@ -56,66 +58,91 @@ pub enum Conduct {
     InTurn,
 }
 
+/// Who one thread's clients are.
+pub(super) struct ClientSpec {
+    pub gateways: Option<Gateways>,
+    /// How many links a gateway can have for each node of the cluster.
+    pub room_for_links: f64,
+    /// The thread's place among those of its group, on all machines. They all have the same `seed`.
+    pub seat: LoadPart,
+    pub seed: u64,
+    pub conduct: Conduct,
+    pub observer: Option<Observer>,
+}
+
 pub(super) struct Clients {
     dispatchers: Vec<Dispatcher<RequestRole>>,
+    /// Those that have requests open. Of thousands of small clients, most have none at any moment.
+    busy: Vec<usize>,
     weights: WeightedIndex<f64>,
     random: Xoshiro256PlusPlus,
+    requests_made: u64,
+    requests_ended: u64,
     /// `None` if the links run on the process's runtime.
     network: Option<OwnNetwork>,
 }
 
 impl Clients {
-    /// The clients of the thread that sends `part` of the load. Every thread of every machine has the same `seed`.
-    /// Call it on that thread, which must be one of a runtime's blocking threads.
-    pub fn connect(
+    /// Each client takes the next of the `tokens`, if there are any. Call it on the clients' thread, which must be one of
+    /// a runtime's blocking threads.
+    pub fn connect<'a>(
         endpoints: &[Endpoint],
-        workload: &Workload,
-        share: (LoadPart, u64),
-        conduct: Conduct,
-        observer: Option<Observer>,
-    ) -> std::io::Result<Self> {
-        let connecting = Self::open_links(endpoints, workload, share, conduct, observer);
+        tokens: impl Iterator<Item = &'a String>,
+        spec: ClientSpec,
+    ) -> Result<Self> {
+        let connecting = Self::open_links(endpoints, tokens, &spec);
         // The packets of gateways, and of clients that never gather, are too much work for one thread.
-        if workload.gateways.is_some() || matches!(conduct, Conduct::InTurn) {
-            return Ok(tokio::runtime::Handle::current().block_on(connecting));
+        if spec.gateways.is_some() || matches!(spec.conduct, Conduct::InTurn) {
+            return tokio::runtime::Handle::current().block_on(connecting);
         }
         let network = OwnNetwork::new()?;
-        let clients = network.block_on(connecting);
+        let clients = network.block_on(connecting)?;
         Ok(Self { network: Some(network), ..clients })
     }
 
-    async fn open_links(
+    async fn open_links<'a>(
         endpoints: &[Endpoint],
-        workload: &Workload,
-        (part, seed): (LoadPart, u64),
-        conduct: Conduct,
-        observer: Option<Observer>,
-    ) -> Self {
-        let clients = match (conduct, workload.gateways) {
+        mut tokens: impl Iterator<Item = &'a String>,
+        spec: &ClientSpec,
+    ) -> Result<Self> {
+        let clients = match (spec.conduct, spec.gateways) {
             (Conduct::InTurn, _) => vec![(1.0, Policy::InTurn)],
             (Conduct::Sdk { nodes, links }, Some(gateways)) => {
-                let usual =
-                    (MOST_GATEWAY_LINKS_PER_NODE * nodes / gateways.count as usize).clamp(1, USUAL_LINKS);
+                let usual = ((spec.room_for_links * nodes as f64) as usize).clamp(1, USUAL_LINKS);
                 let gateway = |weight| (weight, Policy::balanced(endpoints, links.unwrap_or(usual)));
-                gateways.weights(part).into_iter().map(gateway).collect()
+                gateways.weights(spec.seat).into_iter().map(gateway).collect()
             }
             (Conduct::Sdk { nodes, links }, None) => {
-                vec![(1.0, even_share(endpoints, part, seed, nodes, links))]
+                vec![(1.0, even_share(endpoints, spec.seat, spec.seed, nodes, links))]
             }
         };
-        let weights = WeightedIndex::new(clients.iter().map(|it| it.0)).expect("the weights are positive");
-        let connect = async |(_, policy)| {
-            let mut dispatcher = Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience);
-            if let Some(observer) = observer.clone() {
+        let (weights, policies): (Vec<_>, Vec<_>) = clients.into_iter().unzip();
+        let mut dispatchers = Vec::new();
+        for policy in policies {
+            let token = tokens.next();
+            let with_token =
+                |it: &Endpoint| token.map_or(Ok(it.clone()), |token| it.clone().with_token(token));
+            let endpoints = endpoints.iter().map(with_token).collect::<Result<_, _>>()?;
+            let mut dispatcher = Dispatcher::new(endpoints, policy, Timeouts::default().patience);
+            if let Some(observer) = spec.observer.clone() {
                 dispatcher.observe(move |tries| observer(&Vec::from_iter(tries.iter().map(exchange))));
             }
-            dispatcher.connect().await;
-            dispatcher
-        };
+            dispatchers.push(dispatcher);
+        }
+        for some in dispatchers.chunks_mut(CONNECTING_AT_ONCE) {
+            join_all(some.iter_mut().map(Dispatcher::connect)).await;
+        }
+        Ok(Self::of(dispatchers, weights))
+    }
+
+    fn of(dispatchers: Vec<Dispatcher<RequestRole>>, weights: Vec<f64>) -> Self {
         Self {
-            dispatchers: join_all(clients.into_iter().map(connect)).await,
-            weights,
+            dispatchers,
+            busy: Vec::new(),
+            weights: WeightedIndex::new(weights).expect("the weights are positive"),
             random: rand::make_rng(),
+            requests_made: 0,
+            requests_ended: 0,
             network: None,
         }
     }
@@ -123,31 +150,43 @@ impl Clients {
     #[cfg(test)]
     pub fn unconnected() -> Self {
         let nowhere = vec![Endpoint::new("http://127.0.0.1:1").unwrap()];
-        let dispatchers = vec![Dispatcher::new(nowhere, Policy::InTurn, Timeouts::default().patience)];
-        Self {
-            dispatchers,
-            weights: WeightedIndex::new([1.0]).unwrap(),
-            random: rand::make_rng(),
-            network: None,
-        }
+        Self::of(vec![Dispatcher::new(nowhere, Policy::InTurn, Timeouts::default().patience)], vec![1.0])
     }
 
-    /// The client that makes the next request.
+    /// The client that makes the next request. The caller must make exactly one.
     pub fn any(&mut self) -> &mut Dispatcher<RequestRole> {
         let index = if self.dispatchers.len() == 1 { 0 } else { self.random.sample(&self.weights) };
-        &mut self.dispatchers[index]
+        let dispatcher = &mut self.dispatchers[index];
+        if dispatcher.open() == 0 {
+            // There are no answers, but it learns of links that have ended meanwhile.
+            dispatcher.collect();
+            self.busy.push(index);
+        }
+        self.requests_made += 1;
+        dispatcher
+    }
+
+    pub fn requests_made(&self) -> u64 {
+        self.requests_made
     }
 
     pub fn open(&self) -> usize {
-        self.dispatchers.iter().map(Dispatcher::open).sum()
+        (self.requests_made - self.requests_ended) as usize
     }
 
     pub fn collect(&mut self) -> Vec<Vec<Reply<RequestRole>>> {
-        self.dispatchers.iter_mut().map(Dispatcher::collect).collect()
+        let mut all = Vec::new();
+        self.busy.retain(|&index| {
+            let replies = self.dispatchers[index].collect();
+            self.requests_ended += replies.len() as u64;
+            all.extend((!replies.is_empty()).then_some(replies));
+            self.dispatchers[index].open() > 0
+        });
+        all
     }
 
     pub fn dispatch(&mut self) {
-        self.dispatchers.iter_mut().for_each(Dispatcher::dispatch);
+        self.busy.iter().for_each(|&index| self.dispatchers[index].dispatch());
     }
 
     pub fn wait_until(&self, time: Instant) {

@@ -9,12 +9,15 @@ use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tollgate_client::Endpoint;
+use tollgate_payment::Expiry;
 
-use super::clients::Clients;
+use super::clients::{ClientSpec, Clients};
+use super::crew::Post;
 use super::driver::{Driver, SharedProgress};
 use super::generator::{OutOfCoins, PaymentGenerator};
 use super::owner_coins::OwnerCoins;
 use super::poisson::Poisson;
+use super::ramp::Ramp;
 use super::schedule::Schedule;
 use super::supply::Supply;
 use super::tracker::LoadTracker;
@@ -33,7 +36,10 @@ pub(super) struct Launch {
     pub endpoints: Vec<Endpoint>,
     pub plan: Plan,
     pub shared: Arc<SharedProgress>,
-    pub threads: u64,
+    /// This machine's.
+    pub part: LoadPart,
+    /// One for each thread.
+    pub posts: Vec<Post>,
     /// Counts the load's runs.
     pub run: u64,
 }
@@ -42,22 +48,27 @@ impl Launch {
     /// Returns when the warm-up begins, and a driver for each thread's coins.
     pub async fn start(self, coins: Vec<OwnerCoins>) -> Result<(Instant, Vec<RunningDriver>)> {
         let launch = Arc::new(self);
-        let prepare = |coins: OwnerCoins| {
+        let prepare = |(thread, coins): (usize, OwnerCoins)| {
             let launch = launch.clone();
-            spawn_blocking(move || (coins.part(), launch.supply(coins)))
+            spawn_blocking(move || (launch.seed(coins.part()), launch.supply(thread, coins)))
         };
-        let supplies = try_join_all(coins.into_iter().map(prepare)).await?;
+        let supplies = try_join_all(coins.into_iter().enumerate().map(prepare)).await?;
 
         let (mut drivers, mut connections, mut starts) = (Vec::new(), Vec::new(), Vec::new());
-        for ((part, supply), thread) in supplies.into_iter().zip(0..) {
+        for (thread, (seed, supply)) in supplies.into_iter().enumerate() {
             let (launch, supply) = (launch.clone(), supply?);
             let ((connected, connection), (start, started)) = (oneshot::channel(), oneshot::channel());
             drivers.push(spawn_blocking(move || {
-                let tracker = launch.connect(part);
+                let tracker = launch.connect(thread);
                 let _ = connected.send(());
-                let schedule = launch.schedule(part, thread, started.blocking_recv()?);
-                let driver =
-                    Driver::new(supply, tracker?, schedule, launch.shared.clone(), launch.plan.sampling);
+                let schedule = launch.schedule(thread, seed, started.blocking_recv()?);
+                let driver = Driver::new(
+                    supply,
+                    tracker?,
+                    schedule,
+                    (launch.shared.clone(), thread),
+                    launch.plan.sampling,
+                );
                 Ok(driver.run(launch.plan.clone())?)
             }));
             connections.push(connection);
@@ -76,40 +87,61 @@ impl Launch {
         Ok((start, drivers))
     }
 
-    fn supply(&self, coins: OwnerCoins) -> Result<Supply, OutOfCoins> {
-        let (Plan { rate, seconds, warm_up_s, lifetime, signs_ahead, .. }, seed) =
-            (&self.plan, self.seed(coins.part()));
-        let generator =
-            PaymentGenerator::new(self.workload.clone(), self.stock.clone(), coins, self.turns_per_s(), seed);
-        let mut supply = Supply::new(generator);
-        if *signs_ahead {
-            let turns = rate * (warm_up_s + seconds) / self.threads;
-            let start = SystemTime::now() + Duration::from_secs_f64(SIGNING_S * turns as f64);
-            let expiries = (start + *lifetime, Duration::from_secs(warm_up_s + seconds));
-            supply.sign_ahead(turns, expiries, || self.shared.abandoned.load(Relaxed))?;
+    fn supply(&self, thread: usize, coins: OwnerCoins) -> Result<Supply, OutOfCoins> {
+        let (group, seed) = (self.posts[thread].group.clone(), self.seed(coins.part()));
+        let mut schedule = self.schedule(thread, seed, Instant::now());
+        // Ages are counted in turns. At the top of a ramp they are right, and elsewhere coins are older than they seem.
+        let turns_per_s = schedule.turns_per_s() * group.top_level();
+        let mut supply =
+            Supply::new(PaymentGenerator::new(group, self.stock.clone(), coins, turns_per_s, seed));
+        if self.plan.signs_ahead {
+            let turns = schedule.turns_before(schedule.start_of(self.plan.seconds));
+            let first =
+                SystemTime::now() + Duration::from_secs_f64(SIGNING_S * turns as f64) + self.plan.lifetime;
+            let expiry_of = |turn| Expiry::at(first + (schedule.time_of(turn) - schedule.start));
+            supply.sign_ahead(turns, expiry_of, || self.shared.abandoned.load(Relaxed))?;
         }
         Ok(supply)
     }
 
-    fn connect(&self, part: LoadPart) -> Result<LoadTracker> {
-        let Self { workload, stock, endpoints, plan, .. } = self;
-        let clients =
-            Clients::connect(endpoints, workload, (part, stock.seed()), plan.conduct, plan.observer.clone())?;
-        Ok(LoadTracker::new(workload.clone(), stock.clone(), clients, plan.trusts_clocks))
+    fn connect(&self, thread: usize) -> Result<LoadTracker> {
+        let (Self { stock, endpoints, plan, .. }, Post { name, group, seat }) = (self, &self.posts[thread]);
+        let (nth, threads) = self.among_group(thread);
+        let spec = ClientSpec {
+            gateways: group.gateways,
+            room_for_links: self.workload.room_for_links(group, 1, self.part.count()),
+            seat: *seat,
+            seed: stock.seed(),
+            conduct: plan.conduct,
+            observer: plan.observer.clone(),
+        };
+        let tokens = plan.tokens.of(name).iter().cycle().skip(nth as usize).step_by(threads as usize);
+        let clients = Clients::connect(endpoints, tokens, spec)?;
+        Ok(LoadTracker::new(group.clone(), (stock.clone(), self.part), clients, plan.trusts_clocks))
     }
 
-    fn schedule(&self, part: LoadPart, thread: u64, start: Instant) -> Schedule {
-        let Plan { rate, warm_up_s, .. } = self.plan;
-        let poisson = |it| Poisson::new(it, self.turns_per_s(), !self.seed(part), self.stock.seed());
-        let poisson = self.workload.arrivals.map(|it| [poisson(it), poisson(it)]);
-        Schedule { rate, thread, threads: self.threads, start, warm_up_s, poisson }
+    fn schedule(&self, thread: usize, seed: u64, start: Instant) -> Schedule {
+        let (Plan { rate, warm_up_s, .. }, Post { group, seat, .. }) = (&self.plan, &self.posts[thread]);
+        let (per_s, (thread, threads)) = match group.per_s {
+            Some(per_s) => (per_s, (seat.nth(0), seat.count())),
+            None => (*rate as f64 * group.share.unwrap_or(1.0), self.among_group(thread)),
+        };
+        let (turns_per_ks, ramp) =
+            (((per_s * 1e3).round() as u64).max(1), Ramp::new(&group.ramp, *warm_up_s));
+        let even =
+            Schedule { turns_per_ks, thread, threads, start, warm_up_s: *warm_up_s, poisson: None, ramp };
+        let poisson = |it| Poisson::new(it, even.turns_per_s(), !seed, self.stock.seed());
+        Schedule { poisson: group.arrivals.map(|it| [poisson(it), poisson(it)]), ..even }
+    }
+
+    /// The thread's number among those of its group on this machine, and how many they are.
+    fn among_group(&self, thread: usize) -> (u64, u64) {
+        let count =
+            |posts: &[Post]| posts.iter().filter(|it| it.name == self.posts[thread].name).count() as u64;
+        (count(&self.posts[..thread]), count(&self.posts))
     }
 
     fn seed(&self, part: LoadPart) -> u64 {
         self.stock.seed() ^ (self.run << 48) ^ (part.nth(0) << 32)
-    }
-
-    fn turns_per_s(&self) -> f64 {
-        self.plan.rate as f64 / self.threads as f64
     }
 }

@@ -66,6 +66,13 @@ impl OwnerCoins {
         queue.starting + queue.earned
     }
 
+    /// `wanted` if it has that many `coins` here, or else the owner with the nearest number among ours, if that has.
+    pub fn payer_like(&self, wanted: Owner, coins: u32) -> Option<Owner> {
+        let last = self.part.among(self.queues.len() as u64) - 1;
+        let ours = self.part.nth(last.min(u64::from(wanted) / self.part.count())) as Owner;
+        [wanted, ours].into_iter().find(|&owner| self.held_by(owner) >= coins)
+    }
+
     /// A random owner who has at least `coins` coins, or else the richest owner that the search met.
     pub fn find_payer(&self, coins: u32, except: Option<Owner>, random: &mut impl Rng) -> Option<Owner> {
         let own_owners = self.part.among(self.queues.len() as u64);

@@ -1,7 +1,6 @@
 //! Where a driver gets its turns: they are signed ahead of the run if that was asked for, and otherwise when they are due.
 
 use std::collections::VecDeque;
-use std::time::{Duration, SystemTime};
 
 use hashbrown::HashSet;
 use tollgate_payment::{Expiry, Payment, PaymentId};
@@ -19,18 +18,17 @@ impl Supply {
         Self { generator, ahead: VecDeque::new() }
     }
 
-    /// Signs `turns` now, unless it is told to stop. Their expiries rise evenly from `first_expiry`, over `span`.
+    /// Signs `turns` now, unless it is told to stop.
     pub fn sign_ahead(
         &mut self,
         turns: u64,
-        (first_expiry, span): (SystemTime, Duration),
+        mut expiry_of: impl FnMut(u64) -> Expiry,
         must_stop: impl Fn() -> bool,
     ) -> Result<(), OutOfCoins> {
         self.ahead.reserve_exact(turns as usize);
         let none = HashSet::new();
         for turn in (0..turns).take_while(|_| !must_stop()) {
-            let expiry = Expiry::at(first_expiry + span.mul_f64(turn as f64 / turns as f64));
-            self.ahead.push_back(self.generator.next_turn(expiry, &none)?);
+            self.ahead.push_back(self.generator.next_turn(expiry_of(turn), &none)?);
         }
         Ok(())
     }
@@ -70,12 +68,18 @@ mod tests {
     use tollgate_payment::{Ledger, LedgerId, PublicKey};
 
     use super::*;
-    use crate::{LoadPart, Stock, Workload};
+    use crate::{Chains, LoadPart, Stock, Workload};
 
     #[test]
     fn turns_that_were_signed_and_never_sent_neither_create_nor_use_up_coins() {
+        let chains = Some(Chains { share: 0.5, children_first: 0.0, late_ms: 0 });
+        undo_turns(Workload::pairs());
+        undo_turns(Workload { chains, hot_shard: 0.5, ..Workload::pairs() });
+    }
+
+    fn undo_turns(workload: Workload) {
         let (workload, ledger) =
-            (Arc::new(Workload::pairs()), Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) });
+            (Arc::new(workload), Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) });
         let stock = Arc::new(Stock::new(ledger, &workload, 1000, 7).unwrap());
         let mut unspent = HashSet::new();
         (0..stock.mints()).for_each(|number| unspent.extend(stock.mint(number).coins()));
@@ -83,7 +87,7 @@ mod tests {
         for seed in 0..5 {
             let mut supply =
                 Supply::new(PaymentGenerator::new(workload.clone(), stock.clone(), coins, 100.0, seed));
-            supply.sign_ahead(2000, (SystemTime::now(), Duration::from_secs(20)), || false).unwrap();
+            supply.sign_ahead(2000, |_| Expiry::MAX, || false).unwrap();
             for _ in 0..300 {
                 let payment = supply.next_turn(Expiry::MAX, &HashSet::new()).unwrap().payment;
                 assert!(payment.inputs().all(|input| unspent.remove(&input)));

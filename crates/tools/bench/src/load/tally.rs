@@ -26,6 +26,9 @@ pub struct Tally {
     /// Requests of any kind that still had no final answer at the end.
     pub left_open: u64,
     pub mix: SentMix,
+    /// The status queries that were sent, and how long they took.
+    #[serde(default)]
+    pub look_ups: Second,
     pub retries: BTreeMap<RetryReason, u64>,
     /// How often an endpoint broke or hung with requests open, which then went to another endpoint.
     pub failovers: u64,
@@ -36,6 +39,9 @@ pub struct Tally {
     /// The last of the window's accepted payments that the nodes trace.
     #[serde(skip)]
     pub sampled: Vec<SampledPayment>,
+    /// Each group's part of all this, if the workload has several.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<String, Tally>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -63,6 +69,7 @@ pub struct Second {
 
 /// What was really sent, to compare with the workload's description.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, derive_more::AddAssign)]
+#[serde(default)]
 pub struct SentMix {
     pub payments: u64,
     pub inputs: u64,
@@ -75,6 +82,16 @@ pub struct SentMix {
     pub forgeries: u64,
     /// Payments with fewer inputs than were drawn for them, because no owner had enough coins.
     pub short_of_inputs: u64,
+    /// Payments whose payer, drawn by Zipf's law, had too few coins, so that another paid.
+    pub other_payers: u64,
+    pub on_hot_shard: u64,
+    pub chained: u64,
+    pub late_parents: u64,
+    /// The part of `status_queries`, and of `resubmissions`, that was sent because an answer was slow.
+    pub impatient_polls: u64,
+    pub impatient_resends: u64,
+    /// Those that were due and not sent, because the generator had no room for more open requests.
+    pub impatience_skipped: u64,
 }
 
 /// Microseconds, to within 1%. Stored as an HdrHistogram in its usual compressed form.
@@ -85,6 +102,11 @@ impl Tally {
     /// The whole window as one.
     pub fn window(&self) -> Second {
         Second::sum(&self.seconds)
+    }
+
+    pub fn offered_per_s(&self) -> f64 {
+        self.seconds.iter().map(|second| second.planned).sum::<u64>() as f64
+            / self.seconds.len().max(1) as f64
     }
 
     /// Distinct payments first accepted in the window, for each of its seconds.
@@ -114,6 +136,10 @@ impl AddAssign<&Self> for Tally {
         self.expired += other.expired;
         self.left_open += other.left_open;
         self.mix += other.mix;
+        self.look_ups += &other.look_ups;
+        for (name, group) in &other.groups {
+            *self.groups.entry(name.clone()).or_default() += group;
+        }
         for (&reason, count) in &other.retries {
             *self.retries.entry(reason).or_default() += count;
         }
