@@ -26,6 +26,7 @@
 - [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
 - [A backup with a receipt in doubt took its invoice again](backup-with-a-receipt-in-doubt.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
+- [A load machine called `not_found` wrong for mints that nobody had imported yet](bench-asks-about-mints-not-yet-imported.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
 - [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
 - [A hung process and its stand-in could both exit](both-twins-exit.md)

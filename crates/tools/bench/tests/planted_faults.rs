@@ -271,3 +271,9 @@ async fn each_group_has_its_own_rate_mix_and_verdict() {
     assert_eq!(["main", "forger", "slow"].map(figures), [(1000, 0), (250, 1000), (7, 0)]);
     assert_eq!((tally.accepted, tally.violations, tally.groups["forger"].violations), (1257, 1000, 1000));
 }
+
+#[tokio::test]
+async fn a_status_that_denies_an_ack_is_caught_however_late_the_ack() {
+    let tally = run_keys("extra.status_at_ack = 2", PlantedFault::DeniesAcks).await;
+    assert_eq!((tally.mix.status_queries, tally.violations), (2000, 2000));
+}

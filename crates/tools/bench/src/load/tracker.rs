@@ -244,6 +244,13 @@ impl LoadTracker {
         }
     }
 
+    fn query_at_ack(&mut self, id: PaymentId, at: Instant) {
+        for _ in 0..self.times(self.workload.extra.status_at_ack) {
+            self.clients.any().ask_apart(RequestRole::Status(Asked::AfterAck, at), ClientRequest::Status(id));
+            self.tally.mix.status_queries += 1;
+        }
+    }
+
     fn plan_resubmissions(&mut self, id: PaymentId, submission: &Bytes, planned: Instant) {
         for _ in 0..self.times(self.workload.extra.resubmissions) {
             let time = planned + RECENT.mul_f64(self.random.random());
@@ -377,7 +384,14 @@ impl LoadTracker {
         if undecided.answers.accepted_at.is_some() {
             undecided.told_accepted.get_or_insert(true);
         }
-        if undecided.parents == 0 && undecided.answers.are_complete() {
+        let is_ready = undecided.parents == 0 && undecided.answers.are_complete();
+        if self.workload.extra.status_at_ack > 0.0
+            && undecided.answers.accepted_at.is_some()
+            && !undecided.answers.has_rivals()
+        {
+            self.query_at_ack(id, at);
+        }
+        if is_ready {
             // A chain can be long, so this is no recursion.
             let mut ready = Vec::new();
             self.settle(id, &mut ready);

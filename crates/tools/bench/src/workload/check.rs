@@ -65,6 +65,7 @@ fn payments(group: &Workload) -> Result<()> {
         ("status_queries", extra.status_queries, 1000.0),
         ("status_of_old", extra.status_of_old, 1.0),
         ("status_of_unknown", extra.status_of_unknown, 1.0 - extra.status_of_old),
+        ("status_at_ack", extra.status_at_ack, 1000.0),
         ("resubmissions", extra.resubmissions, 1000.0),
         ("rivals", extra.rivals, 1.0),
         ("forgeries", extra.forgeries, 1000.0),

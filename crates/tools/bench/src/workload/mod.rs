@@ -141,6 +141,8 @@ pub struct Extra {
     pub status_queries: f64,
     pub status_of_old: f64,
     pub status_of_unknown: f64,
+    /// Queries that are sent the moment a payment is acked, however long that took.
+    pub status_at_ack: f64,
     pub resubmissions: f64,
     pub rivals: f64,
     /// How many rivals such a payment has, if not one.
