@@ -246,7 +246,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn many_silent_witnesses_delay_the_others_little_and_none_is_asked_needlessly() {
-        for (silent, votes, most_asked, longest) in [(0, 3, 3, 100), (1, 2, 3, 100), (48, 2, 93, 2_100)] {
+        for (silent, votes, most_asked, longest) in [(0, 3, 3, 100), (1, 2, 3, 100), (48, 3, 93, 2_100)] {
             let (asked, began) = (&Cell::new(0), tokio::time::Instant::now());
             let ask = |place| async move {
                 asked.set(asked.get() + 1);
