@@ -6,9 +6,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
-| A dump loses a webhook that was removed and set again within seconds, if its copies are lost and the backup is from between the two requests. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
-| After such a restore, a webhook that was set after the cut could miss payments of a new epoch whose clocks are behind. | `Rewind::Loss` |
-| A paused process of the index could send from a database that was put back meanwhile. The copies of webhooks lack rival secrets. | [entry](fixed-bugs/loaded-dump-revives-a-webhook.md) |
 
 ## Security
 
@@ -29,7 +26,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A call of the feed fails, and must be repeated, if a store dies in the middle of a segment that the other store has in another build's encoding. | [entry](fixed-bugs/stale-index-after-a-repair.md) |
 | Twins of a node without replicas that are paused in turn, or cut off from each other, may end the later one or both. | [entry](fixed-bugs/woken-validator-ousts-its-replacement.md) |
 | `move-archive` refuses if the ledger's ID in one note is damaged in both old stores. | [manual](../docs/runbook.md) |
-| A store whose calls take 1 to 3 s may get no copies of webhooks. A directory's locker is read whole for each page. A hung database can hold up other databases' merges. | `mirrors/working.rs` |
+| A store whose calls take 1 to 3 s may get no records of webhooks. | `mirrors/working.rs` |
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |

@@ -84,6 +84,7 @@
 - [Links between nodes](links.md)
 - [The load generator](load-generator.md)
 - [Bytes in the log](log-entries.md)
+- [Webhooks' settings are a log of immutable records](log-of-webhooks.md)
 - [Many small machines: packets, hops and the slowest percent](many-small-machines.md)
 - [One bound on the memory of all clients](many-tokens.md)
 - [What a validator and its messages cost](message-costs.md)

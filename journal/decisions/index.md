@@ -112,7 +112,7 @@ The benchmark asks with one token. One that asks less often than every 4 s gains
 
 - Entries are never pruned, and the number of databases cannot change in place.
 - A database that comes back holds up the others while it catches up, since they share a reader.
-- Webhooks' settings are in one database each, and only its backups protect them.
+- Webhooks' settings have [a log of their own](log-of-webhooks.md).
 
 ## In detail: readers and the inbox
 

@@ -495,6 +495,7 @@
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [While one store was down or one node hung, webhooks were confirmed and listed without their copies](webhooks-beside-a-down-store.md)
+- [A dump, a listing in no order or a new epoch could lose a webhook or its payments](webhooks-had-three-truths.md)
 - [A webhook that was newer than the backup of its database was lost with that database](webhooks-newer-than-their-backup.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)

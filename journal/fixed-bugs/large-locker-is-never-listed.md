@@ -2,7 +2,7 @@
 
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
-- **Test:** `a_page_of_a_large_locker_takes_one_listing`.
+- **Test:** `a_large_locker_is_listed_whole`. Webhooks now come back from [a log](../decisions/log-of-webhooks.md), with no listing.
 - **Cost:** In a directory, the names of a locker's files are read once for every 1,000 of them.
 
 With 10,000 shops, and 0.5 s for a page of S3's listing, none of 20 shops was told of a payment in three minutes. Both stores had every copy.

@@ -2,7 +2,7 @@
 
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
-- **Test:** `a_dump_that_is_loaded_after_the_start_revives_no_removed_webhook` and `a_removal_that_was_copied_under_a_new_token_yields_only_to_a_dump_from_after_it`.
+- **Test:** `a_dump_that_is_loaded_after_the_start_revives_no_removed_webhook` and `a_dump_of_deabbc1e_is_imported_unless_its_webhook_was_removed_after_its_start`.
 - **Cost:** Each lease reads one more row. While no store answers, a row from a dump is sent nothing.
 
 The removed URL was sent every payment since it was first set, although the archive had the removal.
@@ -18,3 +18,5 @@ A lease says whether the row differs from the database's record of it. If so, th
 
 The database also records whether a request made a change. Such a removal stays first-hand through every copy. It yields only to a row that was set after it, by the row's `since`.
 That time trails the clock by a few seconds. So a dump loses a webhook that was removed and set again within those, if the copies are lost and the database's backup is from just between the two requests.
+
+[The log of webhooks](../decisions/log-of-webhooks.md) has since replaced the copies and their merge.

@@ -18,3 +18,5 @@ A locker's calls needed every store, so the index ignored their failure. It also
 A call uses the stores that answer, and a request fails unless one does within 8 s. A write replaces only values that its caller has read, since a store that has just returned may have the only copy of a change. A change first writes the old state, so that full stores refuse it before it has replaced a secret.
 
 An index that the nodes give no locker, because they are of 1.0.0 or its token has a rate limit, works from its database alone, as 1.0.0 did.
+
+[The log of webhooks](../decisions/log-of-webhooks.md) has since replaced the copies and their merge.

@@ -24,3 +24,5 @@ An independent tester (a model) read the first version, and found two faults. A 
 - **The index writes to the archive itself.** A server that faces merchants could then replace the ledger's files.
 - **The directory.** Every node holds all of it, and merchants would decide its size.
 - **Refusing a change until every store has it.** Nobody could then set a webhook while one is down.
+
+[The log of webhooks](../decisions/log-of-webhooks.md) has since replaced the copies and their merge.

@@ -26,6 +26,9 @@ use crate::{
     Caller, CoverQuestion, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup,
 };
 
+/// Each may cost a read of every store.
+const MOST_LOG_MARKS: usize = 32;
+
 const HEALTH_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
@@ -273,15 +276,22 @@ impl Tollgate for Grpc {
         if !self.service.visible_owners(token)?.is_empty() {
             return Err(Denied::OtherOwner.into());
         }
-        let key = asked.key[..].try_into().map_err(|_| Status::invalid_argument("a key is 16 bytes"))?;
-        let key = u128::from_be_bytes(key);
+        let key = asked.key[..].try_into().map(u128::from_be_bytes);
+        let key = key.map_err(|_| Status::invalid_argument("a key is 16 bytes"));
+        let marks = asked.marks.iter().map(|it| it[..].try_into().ok()).collect::<Option<Vec<_>>>();
+        let marks = marks.filter(|it| it.len() <= MOST_LOG_MARKS);
+        let marks =
+            marks.ok_or_else(|| Status::invalid_argument("the marks are too many, or are not a log's"))?;
         let call = match asked.action() {
-            Action::List => LockerCall::List { from: key },
-            Action::Get => LockerCall::Get { key },
-            Action::Put => LockerCall::Put { key, value: asked.value.clone(), seen: asked.seen.clone() },
+            Action::List => LockerCall::List { from: key? },
+            Action::Get => LockerCall::Get { key: key? },
+            Action::Put => {
+                LockerCall::Put { key: key?, value: asked.value.clone(), seen: asked.seen.clone() }
+            }
+            Action::Read => LockerCall::Read { marks },
+            Action::Append => LockerCall::Append { marks, value: asked.value.clone() },
         };
-        let reply = self.service.use_locker(token, call).await;
-        or_retry(reply.map(|it| v1::LockerReply { items: it.items, is_partial: it.is_partial }))
+        or_retry(self.service.use_locker(token, call).await)
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

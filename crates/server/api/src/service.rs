@@ -19,6 +19,7 @@ use tollgate_payment::{
     RetryReason,
 };
 use tollgate_proto::Tag;
+use tollgate_proto::v1::LockerReply;
 use tollgate_proto::v1::{Cover, Reservation, Watermark};
 use tollgate_topology::{ClientId, FeedShare, Scopes};
 
@@ -190,11 +191,8 @@ pub enum LockerCall {
     List { from: u128 },
     Get { key: u128 },
     Put { key: u128, value: Bytes, seen: Vec<Bytes> },
-}
-
-pub struct LockerReply {
-    pub items: Vec<Bytes>,
-    pub is_partial: bool,
+    Read { marks: Vec<[u8; 40]> },
+    Append { marks: Vec<[u8; 40]>, value: Bytes },
 }
 
 /// Gives a whole payment within seconds, or says why it cannot be read now.

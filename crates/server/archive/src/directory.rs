@@ -59,20 +59,6 @@ pub(crate) fn files(
     entries.filter_map(move |entry| entry.map(|entry| listed(&root, &entry)).transpose())
 }
 
-/// The first files directly in `path` whose names are wanted, in the order of those.
-pub(crate) fn first_files(
-    root: &Path,
-    path: PathBuf,
-    most: usize,
-    is_wanted: impl Fn(&str) -> bool,
-) -> io::Result<Vec<Listed>> {
-    let is_kept = |entry: &DirEntry| is_wanted(&entry.file_name().to_string_lossy());
-    let kept = entries(path, 1).filter(|entry| entry.as_ref().ok().is_none_or(is_kept));
-    let mut kept = kept.collect::<io::Result<Vec<_>>>()?;
-    kept.sort_unstable_by(|a, b| a.path().as_os_str().cmp(b.path().as_os_str()));
-    Ok(kept.iter().filter_map(|entry| listed(root, entry)).take(most).collect())
-}
-
 fn listed(root: &Path, entry: &DirEntry) -> Option<Listed> {
     if entry.file_type().is_dir() || is_draft(&entry.file_name().to_string_lossy()) {
         return None;

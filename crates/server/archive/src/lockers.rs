@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use sha2::{Digest, Sha256};
 use tollgate_archive_rules::names;
 
@@ -21,13 +22,11 @@ impl Archive {
 }
 
 impl Locker<'_> {
-    /// The lowest keys from `from` on, each with the time of its last write. There are fewer than `most` only at the end.
-    pub async fn keys(self, from: u128, most: usize) -> Result<Vec<(u128, SystemTime)>> {
+    /// All keys in no order, each with the time of its last write.
+    pub async fn keys(self) -> Result<Vec<(u128, SystemTime)>> {
         let key =
             |name: &str| u128::from_str_radix(name.rsplit('/').next().filter(|it| it.len() == 32)?, 16).ok();
-        let after = from.checked_sub(1).map(|key| self.name(key));
-        let is_wanted = move |name: &str| key(name).is_some_and(|key| key >= from);
-        let listed = self.archive.store.first_files(&self.folder, after, most, is_wanted).await?;
+        let listed = self.archive.store.pages(&self.folder).try_concat().await?;
         Ok(listed.iter().filter_map(|it| Some((key(&it.name)?, it.modified))).collect())
     }
 

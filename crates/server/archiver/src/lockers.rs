@@ -3,23 +3,38 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use tollgate_archive::Answers;
+use tollgate_archive::{Answers, LogMark, LogPage};
 
 use crate::archiver::Archiver;
 
 impl Archiver {
-    pub async fn locker_keys(
+    /// The listing goes on even if nobody waits for it.
+    pub fn locker_keys(
         &self,
         locker: u128,
-        from: u128,
-        most: usize,
-    ) -> Option<Answers<Vec<(u128, SystemTime)>>> {
+    ) -> impl Future<Output = Option<Answers<Vec<(u128, SystemTime)>>>> + use<> {
         let archive = self.archive.clone();
-        self.spawn(
-            async move { archive.stores.list_on_working(|it| it.locker(locker).keys(from, most)).await },
-        )
-        .await
-        .ok()?
+        let listing =
+            self.spawn(async move { archive.stores.list_on_working(|it| it.locker(locker).keys()).await });
+        async { listing.await.ok()? }
+    }
+
+    pub async fn read_locker_log(&self, locker: u128, marks: Vec<LogMark>) -> Option<Answers<LogPage>> {
+        let archive = self.archive.clone();
+        let read = async move { archive.stores.on_working(|it| it.locker_log(locker).read(&marks)).await };
+        self.spawn(read).await.ok()?
+    }
+
+    pub async fn append_to_locker_log(
+        &self,
+        locker: u128,
+        marks: Vec<LogMark>,
+        value: Bytes,
+    ) -> Option<Answers<()>> {
+        let archive = self.archive.clone();
+        let append =
+            async move { archive.stores.on_working(|it| it.locker_log(locker).append(&marks, &value)).await };
+        self.spawn(append).await.ok()?
     }
 
     pub async fn read_locker(&self, locker: u128, key: u128) -> Option<Answers<Option<Bytes>>> {

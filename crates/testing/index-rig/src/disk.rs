@@ -43,8 +43,8 @@ impl Disk {
         match self {
             Self::Sqlite(_) => {
                 let sql = "SELECT (SELECT sql || ';' FROM sqlite_schema WHERE name = 'hooks'),
-                    group_concat(format('INSERT INTO hooks VALUES (%s, %s, %s, %d, %s, %d, %d, %s);',
-                        quote(id), quote(owner), quote(hook), since, quote(due), free, failing, quote(trouble)), '')
+                    coalesce(group_concat(format('INSERT INTO hooks VALUES (%s, %s, %s, %d, %s, %d, %d, %s);',
+                        quote(id), quote(owner), quote(hook), since, quote(due), free, failing, quote(trouble)), ''), '')
                     FROM hooks";
                 Ok(Connection::open(self.location())?.query_row(sql, [], |row| row.try_into())?)
             }

@@ -1,18 +1,67 @@
-//! Webhooks outlast an upgrade of the tables, and a crash of the database.
+//! Webhooks outlast an upgrade of the tables, a crash of the database, a dump and a restore.
 
+use tollgate_client::feed::Accepted;
 use tollgate_index_rig::{Disk, Postgres};
-use tollgate_index_store::{Database, Event, Hook, Layout, Rewind};
-use tollgate_payment::{LedgerId, PublicKey};
+use tollgate_index_store::{
+    Database, Event, Hook, Layout, LogPage, Posting, Reach, Record, Rewind, Round, Start,
+};
+use tollgate_payment::{Amount, Draft, Expiry, LedgerId, Output, PublicKey};
 
 const ALONE: Layout = Layout { number: 0, databases: 1 };
 
-async fn with_a_hook(location: &str) -> (Database, PublicKey) {
-    let (database, owner) = (Database::new(location, ALONE).unwrap(), PublicKey([2; 32]));
+const LATER_US: u64 = 1 << 60;
+
+async fn empty(location: &str) -> Database {
+    let database = Database::new(location, ALONE).unwrap();
     database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), 1, 0, 0).await.unwrap();
-    let hook =
-        Hook { id: [3; 16], owner, url: "http://127.0.0.1/".into(), secret: vec![4; 32], token_sha256: None };
-    assert!(database.set_hook(&hook, 8, None).await.unwrap().is_some());
+    database
+}
+
+fn hook(secret: u8) -> Hook {
+    let (owner, url) = (PublicKey([2; 32]), "http://127.0.0.1/".into());
+    Hook { id: [3; 16], owner, url, secret: vec![secret; 32], token_sha256: None }
+}
+
+/// Sets the hook with this secret, or removes it.
+async fn change(database: &Database, secret: Option<u8>, now_us: u64) -> Record {
+    let Hook { id, owner, .. } = hook(0);
+    let revision = Some(database.hooks(owner).await.unwrap().0);
+    let record = match secret {
+        Some(secret) => database.propose_hook(hook(secret), 8, revision, now_us).await,
+        None => database.propose_removal(owner, id, revision, now_us).await,
+    };
+    let record = record.unwrap().unwrap();
+    database.take_proposed(&record, Reach::All).await.unwrap();
+    record
+}
+
+async fn with_a_hook(location: &str) -> (Database, PublicKey) {
+    let database = empty(location).await;
+    let owner = change(&database, Some(4), 1).await.hook.owner;
     (database, owner)
+}
+
+/// Returns the stamp.
+async fn read_from_log(database: &Database, records: Vec<Record>) -> u64 {
+    let page = LogPage { records, end: Vec::new(), has_more: false, is_unknown: false };
+    let (cursor, _) = database.log_cursor().await.unwrap();
+    database.take_pages(&cursor, &[page], Reach::All, 0).await.unwrap().unwrap()
+}
+
+async fn catch_up(database: &Database) {
+    database.check_hooks(None, LATER_US).await.unwrap();
+    while database.refill(0).await.unwrap() {}
+}
+
+async fn rounds(database: &Database, is_failing: bool) -> Vec<Round> {
+    catch_up(database).await;
+    database.lease(is_failing, (8, 8), 0, LATER_US, LATER_US).await.unwrap()
+}
+
+/// The first byte of each hook's secret.
+async fn secrets(database: &Database, owner: PublicKey) -> Vec<u8> {
+    catch_up(database).await;
+    database.hooks(owner).await.unwrap().1.iter().map(|it| it.0.secret[0]).collect()
 }
 
 /// Version 1.0.0 made the file, which was then vacuumed. Its shop was told of a payment of 1, and refused one of 20.
@@ -20,13 +69,9 @@ async fn with_a_hook(location: &str) -> (Database, PublicKey) {
 async fn a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue() {
     let disk = Disk::empty(false).await.unwrap();
     std::fs::write(disk.location(), include_bytes!("1.0.0.sqlite")).unwrap();
-    let (database, later_us) = (Database::new(&disk.location(), ALONE).unwrap(), 1 << 60);
+    let database = Database::new(&disk.location(), ALONE).unwrap();
     database.upgrade().await.unwrap();
-    database.check_hooks(None, later_us).await.unwrap();
-    while database.refill(0).await.unwrap() {}
-    let [round] = &database.lease(true, (8, 8), later_us, later_us).await.unwrap()[..] else {
-        panic!("one hook")
-    };
+    let [round] = &rounds(&database, true).await[..] else { panic!("one hook") };
     assert_eq!(round.hook.secret, b"only for the tests of Tollgate");
     let [delivery] = &round.deliveries[..] else { panic!("one delivery") };
     assert!(matches!(&delivery.event, Event::Payment(it) if it.received() == 20));
@@ -34,16 +79,68 @@ async fn a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue()
     assert!(database.cursor(0).await.unwrap().complete_until() > 0);
 }
 
+/// deabbc1e made both. Its shop set a webhook and removed it, and set another with the secrets 4 and then 5, with no
+/// revision. It was told of a payment of 1, and refused one of 20.
+async fn of_deabbc1e(is_postgres: bool) -> Disk {
+    let disk = Disk::empty(is_postgres).await.unwrap();
+    match is_postgres {
+        true => disk.run(include_str!("deabbc1e/postgres.sql")).unwrap(),
+        false => std::fs::write(disk.location(), include_bytes!("deabbc1e/index.sqlite")).unwrap(),
+    }
+    disk
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn postgres_gets_the_tables_that_the_release_lacked() {
-    let disk = Disk::empty(true).await.unwrap();
-    let (_, owner) = with_a_hook(&disk.location()).await;
-    disk.run("DROP TABLE queues, refills, revisions, changes, earlier_starts").unwrap();
+async fn databases_of_deabbc1e_keep_secrets_queues_removals_and_revisions_and_give_them_to_the_log() {
+    for is_postgres in [false, true] {
+        let (disk, other) = (of_deabbc1e(is_postgres).await, Disk::empty(false).await.unwrap());
+        let (database, next) =
+            (Database::new(&disk.location(), ALONE).unwrap(), empty(&other.location()).await);
+        database.upgrade().await.unwrap();
+        let [round] = &rounds(&database, true).await[..] else { panic!("one hook") };
+        assert_eq!((&round.hook.secret, &round.rival_secrets), (&vec![5; 32], &vec![vec![4; 32]]));
+        assert!(round.health.failures_us.is_some());
+        let [delivery] = &round.deliveries[..] else { panic!("one delivery") };
+        assert!(matches!(&delivery.event, Event::Payment(it) if it.received() == 20));
+        assert_eq!(database.standing(round.hook.owner, u64::MAX).await.unwrap().totals.balance, 21);
+
+        let records = Vec::from_iter(database.unpublished(8).await.unwrap().into_iter().map(|it| it.0));
+        assert_eq!((records.len(), records.iter().filter(|it| it.is_removal).count()), (2, 1));
+        read_from_log(&next, records).await;
+        let (revision, hooks) = next.hooks(round.hook.owner).await.unwrap();
+        assert!(revision == 4 && hooks == [(round.hook.clone(), None)]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_with_only_the_tables_of_1_0_0_keeps_its_webhook_and_just_its_queue() {
+    let disk = of_deabbc1e(true).await;
+    disk.run(
+        "DROP FUNCTION merge_hook CASCADE; DROP TABLE queues, refills, revisions, changes, earlier_starts",
+    )
+    .unwrap();
     let database = Database::new(&disk.location(), ALONE).unwrap();
     database.upgrade().await.unwrap();
-    database.check_hooks(None, u64::MAX).await.unwrap();
-    assert!(!database.refill(0).await.unwrap(), "its hook was taken for one that was put back");
-    assert_eq!(database.hooks(owner).await.unwrap().1.len(), 1);
+    let [round] = &rounds(&database, true).await[..] else { panic!("one hook") };
+    assert_eq!((round.hook.secret[0], round.deliveries.len()), (5, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_of_deabbc1e_is_imported_unless_its_webhook_was_removed_after_its_start() {
+    for (removed_us, expected) in [(None, vec![5]), (Some(7), vec![5]), (Some(LATER_US), vec![])] {
+        let [disk, first] = [Disk::empty(false).await.unwrap(), Disk::empty(false).await.unwrap()];
+        first.run(include_str!("deabbc1e/hooks.sql")).unwrap();
+        let (database, first_database) = (empty(&disk.location()).await, empty(&first.location()).await);
+        let [Round { hook, .. }] = &rounds(&first_database, false).await[..] else { panic!("one hook") };
+        read_from_log(
+            &database,
+            Vec::from_iter(removed_us.map(|it| Record::removal(hook.owner, hook.id, it))),
+        )
+        .await;
+        disk.run(include_str!("deabbc1e/hooks.sql").lines().find(|it| it.starts_with("INSERT")).unwrap())
+            .unwrap();
+        assert_eq!(secrets(&database, hook.owner).await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,16 +154,16 @@ async fn a_confirmed_webhook_outlasts_a_kill_of_a_server_that_commits_lazily() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hook_that_is_put_back_after_a_restore_is_told_of_it() {
-    for (is_postgres, keeps_queue) in [(false, false), (false, true), (true, false), (true, true)] {
-        let disk = Disk::empty(is_postgres).await.unwrap();
-        let (database, _) = with_a_hook(&disk.location()).await;
+    for (is_postgres, knew_it) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (disk, other) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
+        let (first, _) = with_a_hook(&disk.location()).await;
         let (_, rows) = disk.dump_hooks().unwrap();
-        disk.run(if keeps_queue { "DELETE FROM hooks" } else { "DELETE FROM hooks; DELETE FROM queues" })
-            .unwrap();
+        let (database, disk) =
+            if knew_it { (first, &disk) } else { (empty(&other.location()).await, &other) };
+        disk.run("DELETE FROM hooks").unwrap();
         database.rewind(Rewind::Epoch { epoch: 1, cut_us: 7 }).await.unwrap();
-        disk.run(&rows.repeat(2)).unwrap();
-        database.check_hooks(None, u64::MAX).await.unwrap();
-        let rounds = database.lease(false, (8, 8), 1, 2).await.unwrap();
+        disk.run(&rows).unwrap();
+        let rounds = rounds(&database, false).await;
         let events = Vec::from_iter(rounds.iter().flat_map(|it| &it.deliveries).map(|it| &it.event));
         assert_eq!(events, [&Event::Restored { cut_us: 7 }]);
     }
@@ -108,93 +205,83 @@ async fn nothing_is_read_from_a_standby_that_a_url_names_beside_its_primary() {
     assert_eq!(Database::new(&url, ALONE).unwrap().hooks(owner).await.unwrap().1.len(), 1);
 }
 
+/// The database and the dump are each from any point of one history, which is over within microseconds.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_dump_waits_for_no_hook_that_the_index_has_locked() {
-    let disk = Disk::Postgres(Postgres::new(&["max_prepared_transactions=1"]).await.unwrap());
-    with_a_hook(&disk.location()).await;
-    disk.run("CREATE TABLE dump AS SELECT * FROM hooks; UPDATE hooks SET since = 5").unwrap();
-    disk.run("BEGIN; UPDATE hooks SET due = free; PREPARE TRANSACTION 'reader';").unwrap();
-    disk.run("SET lock_timeout = '5s'; INSERT INTO hooks SELECT * FROM dump").unwrap();
+async fn of_a_database_and_a_dump_the_later_stands() {
+    let history = [Some(4), Some(5), None, Some(6)];
+    for is_postgres in [false, true] {
+        let (disk, mut records, mut dumps) =
+            (Disk::empty(is_postgres).await.unwrap(), Vec::new(), Vec::new());
+        let database = empty(&disk.location()).await;
+        for secret in history {
+            records.push(change(&database, secret, 1).await);
+            dumps.push(disk.dump_hooks().unwrap().1);
+        }
+        for (backup, dump) in (0..4).flat_map(|it| [(it, 0), (it, 1), (it, 3)]) {
+            disk.run("DELETE FROM hooks; DELETE FROM subscriptions; DELETE FROM records").unwrap();
+            read_from_log(&database, records[..=backup].into()).await;
+            disk.run(&format!("DELETE FROM hooks; {}", dumps[dump])).unwrap();
+            let expected = Vec::from_iter(history[backup.max(dump)]);
+            assert_eq!(secrets(&database, hook(0).owner).await, expected, "{backup} and {dump}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_wins_over_a_row_from_an_older_dump() {
-    for is_postgres in [false, true] {
-        let disk = Disk::empty(is_postgres).await.unwrap();
-        let (database, owner) = with_a_hook(&disk.location()).await;
-        let hook = async || database.hooks(owner).await.unwrap().1.remove(0).0;
-        let (_, rows) = disk.dump_hooks().unwrap();
-        database.set_hook(&Hook { secret: vec![5; 32], ..hook().await }, 8, None).await.unwrap();
-        let mut copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
-        copy.values_mut().for_each(|it| it.is_first_hand = true);
-        disk.run(&format!("DELETE FROM hooks; {rows}")).unwrap();
-        assert!(database.merge_hooks(owner, &copy).await.unwrap() == copy);
-        assert_eq!(hook().await.secret, [5; 32]);
-    }
+async fn a_row_that_is_deleted_by_hand_comes_back() {
+    let disk = Disk::empty(false).await.unwrap();
+    let (database, _) = with_a_hook(&disk.location()).await;
+    disk.run("DELETE FROM hooks").unwrap();
+    assert_eq!(rounds(&database, false).await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_of_release_1_0_0_brings_back_no_replaced_secret() {
-    for is_postgres in [false, true] {
+    let disk = Disk::empty(false).await.unwrap();
+    std::fs::write(disk.location(), include_bytes!("1.0.0.sqlite")).unwrap();
+    let database = Database::new(&disk.location(), ALONE).unwrap();
+    database.upgrade().await.unwrap();
+    let (mut of_newer_disk, _) = database.unpublished(1).await.unwrap().remove(0);
+    of_newer_disk.hook.secret = vec![5; 32];
+    read_from_log(&database, vec![of_newer_disk.clone()]).await;
+    assert_eq!(secrets(&database, of_newer_disk.hook.owner).await, [5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_from_before_a_read_of_the_log_leases_nothing() {
+    let (old, new) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    let (old, new) = (with_a_hook(&old.location()).await.0, with_a_hook(&new.location()).await.0);
+    let stamp = read_from_log(&new, Vec::new()).await;
+    for (database, count) in [(old, 0), (new, 1)] {
+        assert_eq!(database.lease(false, (8, 8), stamp, 1, 2).await.unwrap().len(), count);
+    }
+}
+
+/// The cluster went back, so the cut is unknown at first. The new epoch's clocks are behind the first hook's start.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_holds_only_in_its_own_epoch_whenever_the_database_learns_of_the_hook() {
+    for (is_postgres, is_known_first) in [(false, false), (false, true), (true, false), (true, true)] {
         let disk = Disk::empty(is_postgres).await.unwrap();
-        let (database, owner) = with_a_hook(&disk.location()).await;
-        let hook = async || database.hooks(owner).await.unwrap().1.remove(0).0;
-        let (_, rows) = disk.dump_hooks().unwrap();
-        database.set_hook(&Hook { secret: vec![5; 32], ..hook().await }, 8, None).await.unwrap();
-        // That release recorded no changes.
-        disk.run("DELETE FROM changes").unwrap();
-        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
-        disk.run(&format!("DELETE FROM changes; DELETE FROM hooks; {rows}")).unwrap();
-        assert!(database.merge_hooks(owner, &copy).await.unwrap() == copy);
-        assert_eq!(hook().await.secret, [5; 32]);
-    }
-}
+        let database = empty(&disk.location()).await;
+        let set_in = |epoch: u32| {
+            Record::setting(Hook { id: [epoch as u8; 16], ..hook(4) }, 1, Start { epoch, since_us: 900 })
+        };
+        read_from_log(&database, if is_known_first { vec![set_in(0), set_in(1)] } else { Vec::new() }).await;
+        database
+            .rewind(Rewind::Loss { reader: 0, cursor: &database.cursor(0).await.unwrap(), cut_us: 0 })
+            .await
+            .unwrap();
+        database.rewind(Rewind::Epoch { epoch: 1, cut_us: 500 }).await.unwrap();
+        read_from_log(&database, vec![set_in(0), set_in(1)]).await;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_was_only_taken_from_an_old_database_does_not_undo_a_dump() {
-    for (is_postgres, merges_midway) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (old, new) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
-        let ((database, owner), (lost, _)) =
-            (with_a_hook(&old.location()).await, with_a_hook(&new.location()).await);
-        let hooks =
-            async || Vec::from_iter(database.hooks(owner).await.unwrap().1.into_iter().map(|it| it.0));
-        let live = Hook { token_sha256: Some([5; 32]), ..hooks().await.remove(0) };
-        let gone = Hook { id: [9; 16], url: "http://gone.example".into(), ..live.clone() };
-        database.set_hook(&gone, 8, None).await.unwrap();
-        lost.set_hook(&live, 8, None).await.unwrap();
-
-        let mut copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
-        old.run("DELETE FROM hooks").unwrap();
-        if merges_midway {
-            copy = database.merge_hooks(owner, &copy).await.unwrap();
-        }
-        old.run(&new.dump_hooks().unwrap().1).unwrap();
-        for _ in 0..2 {
-            copy = database.merge_hooks(owner, &copy).await.unwrap();
-            assert!(hooks().await == [live.clone()]);
-        }
-    }
-}
-
-/// The copies under a new token are all taken from the database.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_removal_that_was_copied_under_a_new_token_yields_only_to_a_dump_from_after_it() {
-    for (is_postgres, is_set_again) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (lost, empty) = tokio::try_join!(Disk::empty(is_postgres), Disk::empty(is_postgres)).unwrap();
-        let ((database, owner), (next, _)) =
-            (with_a_hook(&lost.location()).await, with_a_hook(&empty.location()).await);
-        if is_set_again {
-            lost.run(&format!("UPDATE hooks SET since = {}", i64::MAX)).unwrap();
-        }
-        let (id, (_, rows)) = (database.hooks(owner).await.unwrap().1[0].0.id, lost.dump_hooks().unwrap());
-        assert!(database.remove_hook(owner, id, None).await.unwrap());
-        let copy = database.merge_hooks(owner, &Default::default()).await.unwrap();
-
-        empty.run("DELETE FROM changes; DELETE FROM hooks").unwrap();
-        next.merge_hooks(owner, &copy).await.unwrap();
-        let under_a_third_token = next.merge_hooks(owner, &Default::default()).await.unwrap();
-        empty.run(&rows).unwrap();
-        next.merge_hooks(owner, &under_a_third_token).await.unwrap();
-        assert_eq!(next.hooks(owner).await.unwrap().1.len(), usize::from(is_set_again));
+        let output = Output { owner: hook(0).owner, amount: Amount::new(1).unwrap() };
+        let mint = Draft::mint(0, vec![output]).expiring(Expiry(1)).seal().unwrap();
+        let paid = Accepted { id: mint.id(), serial: 0, timestamp: 600, signed: mint.submission().clone() };
+        let cursor = database.cursor(0).await.unwrap();
+        database.append(0, (&cursor, &cursor), Posting::all_of(&paid), 0).await.unwrap();
+        let is_told = |it: &Round| it.deliveries.iter().any(|it| matches!(it.event, Event::Payment(_)));
+        let told =
+            Vec::from_iter(rounds(&database, false).await.into_iter().filter(is_told).map(|it| it.hook.id));
+        assert_eq!(told, [[0; 16]]);
     }
 }

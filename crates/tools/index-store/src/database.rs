@@ -10,13 +10,15 @@ use crate::sql::{Access, Pool, Transaction, Value, row};
 use crate::{Position, Totals, coins};
 
 /// The version of the tables, and of what is encoded in them.
-const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
+/// This one is [upgraded](Database::upgrade).
+const OLDEST_FORMAT: u32 = 2;
 const COINS_AT_ONCE: u32 = 50_000;
 
 /// It needs a Tokio runtime with several threads.
 pub struct Database {
     pub(crate) pool: Pool,
-    layout: Layout,
+    pub(crate) layout: Layout,
 }
 
 /// A database's place among those that divide the owners. It never changes.
@@ -61,6 +63,11 @@ impl Layout {
 }
 
 impl State {
+    /// A time that no restore since this epoch has cut below, if there was one. Only the last cut is stored.
+    pub(crate) fn cut_after(&self, epoch: u32) -> Option<u64> {
+        (epoch < self.epoch).then_some(if epoch + 1 == self.epoch { self.cut_us } else { 0 })
+    }
+
     pub(crate) fn partition_of(&self, owner: &PublicKey) -> u32 {
         partition_key(owner) % self.partitions
     }
@@ -97,24 +104,8 @@ impl Database {
             return transaction.commit().await.map(|()| None);
         }
         transaction.script(include_str!("schema.sql")).await?;
-        transaction.script(include_str!("queues.sql")).await?;
+        transaction.script(include_str!("hooks.sql")).await?;
         Ok(Some(Creation { transaction, database: self, cut_us: None }))
-    }
-
-    /// Adds the tables that a database of version 1.0.0 lacks. Each of its hooks has had its deliveries queued.
-    pub async fn upgrade(&self) -> Result<()> {
-        let mut look = self.pool.begin(Access::Read).await?;
-        let is_current = look.has_table("queues").await?;
-        look.commit().await?;
-        if is_current {
-            return Ok(());
-        }
-        let (mut transaction, _) = self.begin(Access::Exclusive).await?;
-        if !transaction.has_table("queues").await? {
-            transaction.script(include_str!("queues.sql")).await?;
-            transaction.script("INSERT INTO queues SELECT id, owner, 0, 0, NULL FROM hooks").await?;
-        }
-        transaction.commit().await
     }
 
     /// Ends all writing, and leaves an SQLite file whole without its log.
@@ -137,7 +128,7 @@ impl Database {
     pub(crate) fn state_in(&self, row: &[Value]) -> Result<State> {
         let small = |column: usize| row[column].number() as u32;
         ensure!(
-            small(0) == FORMAT,
+            (OLDEST_FORMAT..=FORMAT).contains(&small(0)),
             Misfit(format!("its tables have format {}, and this build reads {FORMAT}", small(0)))
         );
         let (number, databases) = (small(2), small(3));

@@ -14,27 +14,30 @@
 
 mod coins;
 mod database;
+mod hook_log;
 mod hooks;
 mod inbox;
 mod posting;
 mod queues;
+mod records;
 mod refill;
 mod rewind;
 mod rounds;
 mod settle;
 mod snapshot;
 mod sql;
-mod versions;
+mod upgrade;
 
 pub use database::{Creation, Database, Layout, Misfit, State};
+pub use hook_log::{LogCursor, LogPage, Reach};
 pub use hooks::{Hook, HookId, Overtaken};
 pub use inbox::{Appended, complete_time, reader_range};
 pub use posting::{Entry, Position, Posting, Totals};
 pub use queues::Event;
+pub use records::{Record, Start};
 pub use rewind::Rewind;
 pub use rounds::{Delivery, Health, Outcome, Retry, Round};
 pub use snapshot::{Page, Snapshot, Standing};
-pub use versions::{HookVersion, HookVersions, newest_versions};
 
 /// Among how many SQLite files a folder divides the owners, since each has only one writer. Stored folders depend on it.
 pub const FILES_IN_FOLDER: u32 = 4;

@@ -1,7 +1,7 @@
 //! What each hook has yet to be sent.
 //!
-//! A delivery is queued by the transaction that moves a reader's cursor past its payment, so none is lost. That holds for
-//! the hooks in the table `queues`. Any other has been put back from a backup, and is [refilled](crate::refill).
+//! A delivery is queued by the transaction that moves a reader's cursor past its payment, so none is lost. A hook that
+//! the database has learnt of late is [refilled](crate::refill).
 
 use std::collections::HashMap;
 
@@ -33,13 +33,15 @@ pub(crate) async fn enqueue(
     postings: &[Posting],
     now_us: u64,
 ) -> Result<()> {
-    if postings.is_empty() || transaction.run("SELECT id FROM queues LIMIT 1", row![]).await?.is_empty() {
+    if postings.is_empty()
+        || transaction.run("SELECT id FROM subscriptions LIMIT 1", row![]).await?.is_empty()
+    {
         return Ok(());
     }
     let of_owner = by_owner(postings);
     let owners = Vec::from_iter(of_owner.keys().map(|owner| row![*owner]));
     let queues =
-        transaction.run_on("SELECT id, owner FROM {given}, queues WHERE owner = c1", &owners).await?;
+        transaction.run_on("SELECT id, owner FROM {given}, subscriptions WHERE owner = c1", &owners).await?;
     add_to(transaction, queues, &of_owner, now_us).await
 }
 
@@ -52,7 +54,8 @@ pub(crate) async fn add_to(
 ) -> Result<()> {
     queues.sort_unstable();
     let ids = Vec::from_iter(queues.iter().map(|queue| row![queue[0].clone()]));
-    let sql = "UPDATE hooks SET due = free FROM {given} WHERE id = c1 RETURNING id, since";
+    let sql = "UPDATE hooks SET due = free FROM {given} WHERE id = c1
+        RETURNING id, (SELECT since FROM subscriptions WHERE subscriptions.id = hooks.id)";
     let woken = transaction.run_on(sql, &ids).await?;
     let since = HashMap::<&[u8], u64>::from_iter(woken.iter().map(|it| (it[0].bytes(), it[1].number())));
     let (mut deliveries, mut gone) = (Vec::new(), Vec::new());
@@ -68,7 +71,7 @@ pub(crate) async fn add_to(
             deliveries.push(row![it.position().key(id), id, it.timestamp_us, due_us, event]);
         }
     }
-    transaction.run_each("DELETE FROM queues WHERE id = $1", &gone).await?;
+    transaction.run_each("UPDATE subscriptions SET has_gap = 1 WHERE id = $1", &gone).await?;
     let sql =
         "INSERT INTO deliveries SELECT c1, c2, c3, c4, 0, c5 FROM {given} WHERE true ON CONFLICT DO NOTHING";
     transaction.run_on(sql, &deliveries).await.map(drop)
@@ -84,14 +87,10 @@ pub(crate) async fn rewind(
     // A round that is under way must not strike off a delivery that has been queued again.
     transaction.script("UPDATE hooks SET free = 0, due = 0 WHERE due IS NOT NULL").await?;
     let Some(cut_us) = cut_us else { return Ok(()) };
-    // A hook whose row is away is told when that is put back, provided that it has no queue.
-    transaction
-        .script("DELETE FROM queues WHERE NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = queues.id)")
-        .await?;
     let mut after = Value::from(Vec::new());
     loop {
         let ids = transaction
-            .run("SELECT id FROM hooks WHERE id > $1 ORDER BY id LIMIT 20000", row![after])
+            .run("SELECT id FROM subscriptions WHERE id > $1 ORDER BY id LIMIT 20000", row![after])
             .await?;
         let Some(last) = ids.last() else { return transaction.script("UPDATE hooks SET due = 0").await };
         tell_of_restore(transaction, &ids, cut_us).await?;

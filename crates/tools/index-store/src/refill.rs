@@ -1,14 +1,14 @@
-//! Taking in hooks that an operator has put back from a backup, before or after the feed was read.
+//! Catching up with hooks that a database has learnt of late, from the log or from a dump.
 //!
-//! Such a hook has no row in `queues`. Nothing says what it was sent, so it is queued every payment since it was set: by the
-//! readers from then on, and from its owner's entries for what they had passed.
+//! Nothing says what such a hook was sent, so it is queued every payment since it was set: by the readers from then on, and
+//! from its owner's entries for what they had passed.
 
 use anyhow::Result;
 use tollgate_payment::PublicKey;
 
 use crate::posting::entry_head;
 use crate::settle::settled;
-use crate::sql::{Access, Row, row};
+use crate::sql::{Access, row};
 use crate::{Database, HookId, Position, Posting, queues, rewind};
 
 const HOOKS_AT_ONCE: u32 = 2_000;
@@ -16,26 +16,33 @@ const REFILLS_AT_ONCE: u32 = 16;
 const ENTRIES_AT_ONCE: u32 = 1_000;
 
 impl Database {
-    /// Looks at the next hooks after this one, and returns the last unless there are no more. It takes in those that were
-    /// put back, and wakes those that would sleep over their deliveries. No lease or pause ends after `latest_us`, unless
-    /// the clock has gone back.
+    /// Looks at the next hooks after this one, and returns the last unless there are no more. It imports the rows that a
+    /// dump has brought, writes those that were deleted again, and wakes the hooks that would sleep over their deliveries.
+    /// No lease or pause ends after `latest_us`, unless the clock has gone back.
     pub async fn check_hooks(&self, after: Option<HookId>, latest_us: u64) -> Result<Option<HookId>> {
-        self.take_earlier_starts().await?;
-        let sql = "SELECT id, (SELECT count(*) FROM queues WHERE queues.id = hooks.id),
+        let sql = "SELECT id, (SELECT count(*) FROM subscriptions WHERE subscriptions.id = hooks.id AND record = hook),
             (SELECT count(*) WHERE free > $3 OR due IS NULL AND EXISTS (SELECT 1 FROM deliveries WHERE deliveries.hook = id))
             FROM hooks WHERE id > $1 ORDER BY id LIMIT $2";
-        let mut look = self.pool.begin(Access::Glance).await?;
-        let hooks =
-            look.run(sql, row![after.map(Vec::from).unwrap_or_default(), HOOKS_AT_ONCE, latest_us]).await?;
+        let (mut look, after) =
+            (self.pool.begin(Access::Read).await?, after.map(Vec::from).unwrap_or_default());
+        let hooks = look.run(sql, row![&after[..], HOOKS_AT_ONCE, latest_us]).await?;
+        let last = hooks.get(HOOKS_AT_ONCE as usize - 1).map(|it| it[0].decode::<HookId>()).transpose()?;
+        let sql = "SELECT id FROM subscriptions WHERE id > $1 AND id <= $2
+            AND NOT EXISTS (SELECT 1 FROM hooks WHERE hooks.id = subscriptions.id) LIMIT $3";
+        let deleted = look.run(sql, row![after, &last.unwrap_or([u8::MAX; _])[..], HOOKS_AT_ONCE]).await?;
         look.commit().await?;
         let ids_where = |column: usize, number: u64| {
             Vec::from_iter(
                 hooks.iter().filter(|it| it[column].number() == number).map(|it| row![it[0].clone()]),
             )
         };
-        let (put_back, asleep) = (ids_where(1, 0), ids_where(2, 1));
-        if !put_back.is_empty() {
-            self.take_in(&put_back).await?;
+        let (edited, asleep) = ([ids_where(1, 0), deleted].concat(), ids_where(2, 1));
+        if !edited.is_empty() {
+            let mut records = self.records(Access::Exclusive).await?;
+            for id in edited {
+                records.refresh(id[0].decode()?, false).await?;
+            }
+            records.transaction.commit().await?;
         }
         if !asleep.is_empty() {
             let mut transaction = self.pool.begin(Access::Write).await?;
@@ -45,66 +52,49 @@ impl Database {
                 .await?;
             transaction.commit().await?;
         }
-        hooks.get(HOOKS_AT_ONCE as usize - 1).map(|it| it[0].decode()).transpose()
+        Ok(last)
     }
 
-    /// A hook that a backup shows to be older loses its queue, and so counts as put back.
-    async fn take_earlier_starts(&self) -> Result<()> {
+    /// Begins the refills of some hooks that have a gap, and returns whether there were any. No reader writes meanwhile,
+    /// so each payment is either stored by now or will find the hook.
+    async fn begin_refills(&self) -> Result<bool> {
+        let gaps = "SELECT id, owner, since, epoch FROM subscriptions WHERE has_gap = 1 LIMIT $1";
         let mut look = self.pool.begin(Access::Glance).await?;
-        let is_idle = look.run("SELECT id FROM earlier_starts LIMIT 1", row![]).await?.is_empty();
+        let is_idle = look.run(gaps, row![1u32]).await?.is_empty();
         look.commit().await?;
         if is_idle {
-            return Ok(());
+            return Ok(false);
         }
-        let mut transaction = self.pool.begin(Access::Exclusive).await?;
-        let starts = transaction.run("DELETE FROM earlier_starts RETURNING id, since", row![]).await?;
-        let sql = "UPDATE hooks SET since = $2 WHERE id = $1 AND since > $2 RETURNING id";
-        let moved = transaction.run_each(sql, &starts).await?;
-        transaction.run_each("DELETE FROM queues WHERE id = $1", &moved).await?;
-        transaction.commit().await
-    }
-
-    /// No reader writes meanwhile, so each payment is either stored by now or will find the queue.
-    async fn take_in(&self, ids: &[Row]) -> Result<()> {
         let (mut transaction, state) = self.begin(Access::Exclusive).await?;
         let sql = "SELECT (SELECT max(settled) FROM partitions), (SELECT max(latest) FROM inbox)";
         let stored_us =
             transaction.run(sql, row![]).await?[0].iter().map(|it| it.number()).max().unwrap_or(0);
-        let sql = "SELECT id, owner, since FROM {given}, hooks
-            WHERE id = c1 AND NOT EXISTS (SELECT 1 FROM queues WHERE queues.id = c1)";
-        let hooks = transaction.run_on(sql, ids).await?;
-        transaction.run_on("INSERT INTO queues SELECT c1, c2, 0, 0, NULL FROM {given}", &hooks).await?;
-        let refills = Vec::from_iter(hooks.iter().map(|it| [it.clone(), row![u32::MAX, stored_us]].concat()));
+        let hooks = transaction.run(gaps, row![HOOKS_AT_ONCE]).await?;
+        transaction.run_on("UPDATE subscriptions SET has_gap = 0 FROM {given} WHERE id = c1", &hooks).await?;
+        let refills =
+            Vec::from_iter(hooks.iter().map(|it| [it[..3].into(), row![u32::MAX, stored_us]].concat()));
         transaction.run_on("DELETE FROM refills WHERE id IN (SELECT c1 FROM {given})", &hooks).await?;
         transaction.insert("refills", &refills).await?;
-        if state.epoch > 0 {
-            // Only the last cut is stored, and a hook may have missed an earlier one.
-            queues::tell_of_restore(
-                &mut transaction,
-                &hooks,
-                if state.epoch == 1 { state.cut_us } else { 0 },
-            )
-            .await?;
+        for hook in hooks.chunks(1) {
+            if let Some(cut_us) = state.cut_after(hook[0][3].number() as u32) {
+                queues::tell_of_restore(&mut transaction, hook, cut_us).await?;
+            }
         }
         transaction.run_on("UPDATE hooks SET due = free FROM {given} WHERE id = c1", &hooks).await?;
-        tracing::info!(
-            "{} webhooks were put back, and are sent every payment since they were set",
-            hooks.len()
-        );
         if hooks.iter().any(|it| it[2].number() < state.start_us) {
             tracing::warn!(
                 "a webhook is older than the export from which the index began, so the whole feed is read"
             );
             rewind::go_back(&mut transaction, state, 0, None).await?;
         }
-        transaction.commit().await
+        transaction.commit().await.map(|()| true)
     }
 
-    /// Queues some more of what the hooks that were put back have missed. Returns whether more could be queued at once.
+    /// Queues some more of what hooks have missed. Returns whether more could be queued at once.
     pub async fn refill(&self, now_us: u64) -> Result<bool> {
+        let mut has_moved = self.begin_refills().await?;
         let (mut transaction, state) = self.begin(Access::Write).await?;
         let sql = "SELECT * FROM refills ORDER BY id LIMIT $1 {for update} {skip locked}";
-        let mut has_moved = false;
         for refill in transaction.run(sql, row![REFILLS_AT_ONCE]).await? {
             let (id, owner, last_us) =
                 (refill[0].bytes(), refill[1].decode::<PublicKey>()?, refill[4].number());

@@ -40,9 +40,9 @@ impl Database {
             return transaction.commit().await;
         }
         let settled = transaction.run("SELECT min(settled) FROM partitions", row![]).await?[0][0].number();
-        if let Some(cut_us) = cut_us.filter(|it| (1..settled).contains(it)) {
-            // A hook that was set after the cut must not miss the new epoch's payments, if their timestamps are behind.
-            transaction.run("UPDATE hooks SET since = $1 WHERE since > $1", row![cut_us]).await?;
+        if let Rewind::Epoch { epoch, cut_us } = cause {
+            let sql = "UPDATE subscriptions SET since = $2 WHERE epoch < $1 AND since > $2";
+            transaction.run(sql, row![epoch, cut_us]).await?;
         }
         go_back(&mut transaction, state, settled.min(cut_us.unwrap_or(u64::MAX)), cut_us).await?;
         transaction.commit().await

@@ -6,9 +6,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 
-use crate::hooks::{secrets_in, trouble_in};
+use crate::hooks::trouble_in;
 use crate::sql::{Access, Row, Value, row};
-use crate::{Database, Event, Hook, HookId, Position};
+use crate::{Database, Event, Hook, HookId, Position, Record};
 
 pub struct Delivery {
     key: Value,
@@ -22,8 +22,6 @@ pub struct Round {
     pub hook: Hook,
     /// Its owner may hold one of these in place of the hook's own.
     pub rival_secrets: Vec<Vec<u8>>,
-    /// The row is not the one that was last recorded, as after a dump is loaded. Only a merge can say whether it stands.
-    pub is_edited: bool,
     pub deliveries: Vec<Delivery>,
     /// The database's. A later restore may have undone the payments.
     pub epoch: u32,
@@ -60,15 +58,19 @@ pub struct Outcome {
 
 impl Database {
     /// Leases up to `hooks` that are due, among those that are failing or those that are not, with up to `each` deliveries.
+    /// A database that is from before the `stamp` of [`Self::take_pages`] may lack changes, and gives none.
     pub async fn lease(
         &self,
         is_failing: bool,
         (hooks, each): (u32, u32),
+        stamp: u64,
         now_us: u64,
         lease_us: u64,
     ) -> Result<Vec<Round>> {
-        let due = "SELECT id FROM hooks WHERE failing = $1 AND due <= $2 ORDER BY due LIMIT $3";
-        let parameters = row![u32::from(is_failing), now_us, hooks];
+        let due =
+            "SELECT id FROM hooks WHERE failing = $1 AND due <= $2 AND (SELECT stamp FROM hook_log) >= $4
+            ORDER BY due LIMIT $3";
+        let parameters = row![u32::from(is_failing), now_us, hooks, stamp];
         // Mostly nothing is due, and finding that out need not wait for SQLite's writer.
         let mut look = self.pool.begin(Access::Read).await?;
         let is_idle = look.run(due, parameters.clone()).await?.is_empty();
@@ -79,12 +81,13 @@ impl Database {
         let (mut transaction, state) = self.begin(Access::Write).await?;
         let ids = transaction.run(&format!("{due} {{for update}} {{skip locked}}"), parameters).await?;
         let leases = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), lease_us]));
-        let sql = "UPDATE hooks SET due = c2, free = c2 FROM {given} WHERE id = c1 RETURNING hook, trouble,
-            (SELECT first_failure FROM queues WHERE queues.id = hooks.id),
-            (SELECT last_failure FROM queues WHERE queues.id = hooks.id),
-            (SELECT rival_secrets FROM queues WHERE queues.id = hooks.id),
-            (SELECT count(*) FROM changes WHERE changes.id = hooks.id AND changes.hook = hooks.hook)";
-        let hooks = transaction.run_on(sql, &leases).await?;
+        transaction
+            .run_on("UPDATE hooks SET due = c2, free = c2 FROM {given} WHERE id = c1", &leases)
+            .await?;
+        // A dump's row has no subscription until it is imported.
+        let sql = "SELECT record, trouble, first_failure, last_failure FROM subscriptions, hooks
+            WHERE subscriptions.id = $1 AND hooks.id = $1";
+        let hooks = transaction.run_each(sql, &ids).await?;
         let queues = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), now_us, each]));
         let sql = "SELECT hook, key, event, attempts FROM deliveries WHERE hook = $1 AND due <= $2 ORDER BY due LIMIT $3";
         let mut of_hook = HashMap::<HookId, Vec<Delivery>>::new();
@@ -95,19 +98,11 @@ impl Database {
         }
         transaction.commit().await?;
         let round = |row: &Row| {
-            let hook: Hook = row[0].decode()?;
+            let Record { hook, rival_secrets, .. } = row[0].decode()?;
             let failures_us = Some((row[2].number(), row[3].number())).filter(|it| *it != (0, 0));
             let health = Health { trouble: trouble_in(&row[1]), failures_us };
             let deliveries = of_hook.remove(&hook.id).unwrap_or_default();
-            Ok(Round {
-                hook,
-                rival_secrets: secrets_in(&row[4])?,
-                is_edited: row[5].number() == 0,
-                deliveries,
-                epoch: state.epoch,
-                health,
-                lease_us,
-            })
+            Ok(Round { hook, rival_secrets, deliveries, epoch: state.epoch, health, lease_us })
         };
         hooks.iter().map(round).collect()
     }
@@ -151,7 +146,7 @@ impl Database {
                 }
             }
         }
-        let sql = "UPDATE queues SET first_failure = c2, last_failure = c3 FROM {given} WHERE id = c1";
+        let sql = "UPDATE subscriptions SET first_failure = c2, last_failure = c3 FROM {given} WHERE id = c1";
         transaction.run_on(sql, &failures).await?;
         let sql = "UPDATE deliveries SET due = c2, attempts = c3 FROM {given} WHERE key = c1";
         transaction.run_on(sql, &retries).await?;

@@ -25,7 +25,8 @@ CREATE TABLE entries (
 CREATE TABLE unbacked (key {bytes} NOT NULL PRIMARY KEY) {clustered};
 
 -- `due` is null while a hook has no deliveries. `free` is when its lease or its pause ends.
--- Operators back this table up by itself, so its columns are fixed, and it may be here before the others.
+-- `hook` is what its records come to. Operators dump this table by itself, so its columns are fixed, and it may be here
+-- before the others.
 CREATE TABLE IF NOT EXISTS hooks (
     id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, hook {bytes} NOT NULL, since bigint NOT NULL,
     due bigint, free bigint NOT NULL, failing bigint NOT NULL, trouble {bytes}

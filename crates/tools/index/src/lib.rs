@@ -1,7 +1,7 @@
 //! `tollgate index`: a reader of the feed that keeps every owner's money, serves it over HTTP, and sends webhooks.
 //!
-//! All its state is in the databases, whose rules are in `tollgate-index-store`. So any number of processes may run, and
-//! any may be killed. `docs/balances.md` describes the API, and how to run it.
+//! Its state is in the databases, whose rules are in `tollgate-index-store`. They cache the feed and a log of webhooks. So any
+//! number of processes may run, and any may be killed. `docs/balances.md` describes the API, and how to run it.
 
 mod api;
 mod opening;
@@ -10,7 +10,6 @@ mod reader;
 mod settings;
 mod webhooks;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -21,7 +20,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tollgate_client::feed::FeedCursor;
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_index_store::{Database, Layout};
 use tollgate_payment::LedgerId;
@@ -29,7 +27,7 @@ use tollgate_payment::LedgerId;
 pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
-use crate::webhooks::{Guard, copies::Copies};
+use crate::webhooks::{Guard, log::Log};
 
 /// How often a task that has found no work looks again.
 const POLL_EVERY: Duration = Duration::from_millis(40);
@@ -46,13 +44,11 @@ struct Index {
     /// For each database, whether it had its tables when this process first reached it.
     first_looks: Vec<OnceCell<bool>>,
     readers: u32,
-    /// The last that this process saw in each database, for each reader.
-    stored_cursors: parking_lot::Mutex<HashMap<(usize, u32), FeedCursor>>,
     endpoints: Vec<Endpoint>,
     client: Client,
     clock: Clock,
     guard: Guard,
-    copies: Copies,
+    log: Log,
 }
 
 /// Returns at SIGTERM or SIGINT, or if the index cannot go on. `export` is called only if a database is empty.
@@ -78,8 +74,7 @@ pub async fn run(
         databases,
         first_looks: vec![OnceCell::new(); locations.len()],
         readers,
-        stored_cursors: parking_lot::Mutex::default(),
-        copies: Copies::new(client.clone(), endpoints[0].token(), locations.len()),
+        log: Log::new(client.clone(), endpoints[0].token(), locations.len()),
         endpoints,
         clock: Clock::new(client.clone()),
         client,
@@ -99,8 +94,8 @@ pub async fn run(
         for database in 0..index.databases.len() {
             tasks.spawn(webhooks::run(index.clone(), database));
             tasks.spawn(webhooks::watch(index.clone(), database));
+            tasks.spawn(webhooks::log::run(index.clone(), database));
         }
-        tasks.spawn(webhooks::patrol::run(index.clone()));
     }
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Reading and settling compute for milliseconds at a time, during which their runtime may not look at its sockets.

@@ -81,7 +81,6 @@ pub(crate) async fn run(index: Arc<Index>, reader: u32) -> Result<()> {
         };
         let Err(error) = ended else { continue };
         if let Some(&Unusable(number)) = error.downcast_ref() {
-            index.copies.doubt(number);
             common.retain(|it| *it != number);
             apart.spawn(catch_up(index.clone(), reader, number, common_us.clone()));
         }
@@ -118,13 +117,6 @@ async fn session(index: &Arc<Index>, reader: u32, company: Company<'_>) -> Resul
     };
     let mut members =
         together(numbers.iter().map(|&it| (it, join(index.clone(), it, reader))).collect(), JOIN_LAG).await?;
-    // A database that has come back old or empty has failed, or has lost a cursor. That a session ended proves neither.
-    for Member { number, cursor, .. } in &members {
-        let before = index.stored_cursors.lock().insert((*number, reader), cursor.clone());
-        if matches!(company, Company::Apart(..)) || before.is_some_and(|it| !is_not_beyond(&it, cursor)) {
-            index.copies.doubt(*number);
-        }
-    }
     let (epoch, foremost_us) =
         members.iter().map(|it| (it.epoch, complete_time(&it.cursor))).max().unwrap_or_default();
     if let Company::Common(_, common_us) = company {
@@ -306,13 +298,8 @@ async fn write(
         let to = if is_not_beyond(&member.cursor, cursor) { cursor } else { &member.cursor }.clone();
         let from = std::mem::replace(&mut member.cursor, to.clone());
         let index = index.clone();
-        let append = async move {
-            let appended = index.databases[number].append(reader, (&from, &to), postings, now_us()).await?;
-            if appended != Appended::Moved {
-                index.stored_cursors.lock().insert((number, reader), to);
-            }
-            Ok(appended)
-        };
+        let append =
+            async move { index.databases[number].append(reader, (&from, &to), postings, now_us()).await };
         (number, within_time(number, append))
     });
     let outcomes = together(appends.collect(), WRITE_LAG + LAG_PER_PAYMENT * payments.len() as u32).await?;

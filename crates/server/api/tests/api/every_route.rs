@@ -84,7 +84,7 @@ impl Service for OnePayment {
         _: tollgate_api::LockerCall,
     ) -> BoxFuture<'a, Option<tollgate_api::LockerReply>> {
         Box::pin(async {
-            Some(tollgate_api::LockerReply { items: vec![PAYEE.0.to_vec().into()], is_partial: false })
+            Some(tollgate_api::LockerReply { items: vec![PAYEE.0.to_vec().into()], ..Default::default() })
         })
     }
 

@@ -17,6 +17,7 @@ const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
 /// An emptied store ends a listing far sooner than a full one, so each gets at least this long from the start of the call.
 /// A client's try lasts 4 s.
 const SLOW_LISTINGS_WITHIN: Duration = Duration::from_secs(3);
+const LONG_LISTINGS_WITHIN: Duration = Duration::from_secs(120);
 
 pub struct Answers<T> {
     /// One for each store that has answered.
@@ -34,12 +35,14 @@ impl Mirrors {
         self.on_working_within(STRAGGLERS_WITHIN, |store| &store.late_calls, call).await
     }
 
-    /// Like [`Self::on_working`], for one page of a listing.
+    /// Like [`Self::on_working`], for a listing. While every store works, even a long one is waited for.
     pub async fn list_on_working<'a, T, F>(&'a self, list: impl Fn(&'a Archive) -> F) -> Option<Answers<T>>
     where
         F: Future<Output = Result<T>>,
     {
-        self.on_working_within(SLOW_LISTINGS_WITHIN, |store| &store.late_listings, list).await
+        let is_any_down = self.on_working(Archive::check_present).await?.is_partial;
+        let within = if is_any_down { SLOW_LISTINGS_WITHIN } else { LONG_LISTINGS_WITHIN };
+        self.on_working_within(within, |store| &store.late_listings, list).await
     }
 
     async fn on_working_within<'a, T, F>(

@@ -2,7 +2,6 @@
 //!
 //! A store may list in any order. Most buckets happen to sort, so names are shuffled here, and no caller can come to rely on it.
 
-use std::future::ready;
 use std::io;
 use std::time::SystemTime;
 
@@ -100,30 +99,6 @@ impl Store {
                 self.list_bucket(folder, self.call(read)).await
             }
         }
-    }
-
-    /// The first wanted objects in a folder without subfolders, in the order of their names. None up to `after` may be wanted.
-    /// A bucket is listed no further than that takes, and in a directory only those files are looked at.
-    pub(crate) async fn first_files(
-        &self,
-        folder: &str,
-        after: Option<String>,
-        most: usize,
-        is_wanted: impl Fn(&str) -> bool + Send + 'static,
-    ) -> Result<Vec<Listed>> {
-        if let Some(root) = self.directory.clone() {
-            let path = root.join(folder);
-            return self
-                .list_directory(folder, move || directory::first_files(&root, path, most, is_wanted))
-                .await;
-        }
-        let (client, prefix) = (self.objects.client(), Path::from(folder));
-        let objects = match after {
-            Some(name) => client.list_with_offset(Some(&prefix), &Path::from(name)),
-            None => client.list(Some(&prefix)),
-        };
-        let wanted = objects.map_ok(Listed::from).try_filter(move |it| ready(is_wanted(&it.name)));
-        self.list_bucket(folder, self.call(|_| wanted.take(most).try_collect())).await
     }
 
     /// The objects directly in `folder`, which has a few pages of them at most. A server that keeps a bucket in a file

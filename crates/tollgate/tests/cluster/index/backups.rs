@@ -24,7 +24,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let settings = vec![("archive_interval_s".into(), "0.5".into())];
     let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
     let (receiver, alice) = (Receiver::start(Behaviour::Accept).await.unwrap(), cluster.alice.public());
-    // The archive's copies would hide a fault of the backup.
+    // The archive's log would hide a fault of the backup.
     let lose_copies = || {
         cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store.join("lockers")))
     };
@@ -35,6 +35,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let disk = Disk::empty(is_postgres).await.unwrap();
     start(&disk, &[]).api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
     let (table, rows) = disk.dump_hooks().unwrap();
+    let over_the_table = format!("BEGIN; DELETE FROM hooks; {rows} COMMIT;");
     let pay = async || {
         BTreeSet::from_iter(mint_to(&cluster, &cluster.alice, 5).await.iter().map(|it| it.to_string()))
     };
@@ -51,7 +52,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     let paid = pay().await;
     assert_eq!(balance(&index, alice).await, 100);
     lose_copies();
-    disk.run(&rows).unwrap();
+    disk.run(&over_the_table).unwrap();
     all_come("webhooks of rows that were away", paid).await;
     drop(index);
 
@@ -66,7 +67,7 @@ async fn hooks_are_put_back(is_postgres: bool) {
     // The shop is quicker than the operator.
     index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
     lose_copies();
-    disk.run(&rows).unwrap();
+    disk.run(&over_the_table).unwrap();
     all_come("webhooks from before the export", paid).await;
     assert_eq!(balance(&index, alice).await, 150);
 }
@@ -131,8 +132,8 @@ async fn webhooks_outlast_an_old_or_empty_database_without_a_backup() {
         eventually("the delivery", async || told(&receiver).take(&paid)).await;
         only_hook(&index, &receiver.url).await;
     }
-    let lockers = fs::read_dir(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
-    let copies = lockers.flat_map(|it| fs::read_dir(it.unwrap().path()).unwrap());
+    let logs = fs::read_dir(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
+    let copies = logs.flat_map(|it| fs::read_dir(it.unwrap().path().join("0")).unwrap());
     let copies = Vec::from_iter(copies.flat_map(|it| fs::read(it.unwrap().path())));
     assert!(copies.len() >= 2 && !copies.iter().any(|it| String::from_utf8_lossy(it).contains("the tests")));
 }

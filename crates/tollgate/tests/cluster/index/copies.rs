@@ -1,8 +1,10 @@
-//! Webhooks' copies in the archive, while stores are down.
+//! The log of webhooks in the archive, while stores are down.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::process::Signal;
 use tollgate_index_rig::{Behaviour, Disk, Receiver};
 use tollgate_proto::v1::{LockerRequest, locker_request::Action};
 
@@ -21,14 +23,23 @@ fn put_back(store: &Path) {
     fs::rename(store.with_extension("away"), store).unwrap();
 }
 
-/// A file in each folder's place makes the copies unreadable, and leaves the feed alone.
+/// A file in the folder's place makes the store's log unreadable, and leaves the feed alone.
+pub fn block_locker(store: &Path) -> PathBuf {
+    let folder = store.join("lockers");
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.with_extension("away"), "").unwrap();
+    renameat_with(CWD, folder.with_extension("away"), CWD, &folder, RenameFlags::EXCHANGE).unwrap();
+    folder
+}
+
+pub fn unblock_locker(folder: PathBuf) {
+    let away = folder.with_extension("away");
+    renameat_with(CWD, &away, CWD, &folder, RenameFlags::EXCHANGE).unwrap();
+    fs::remove_file(away).unwrap();
+}
+
 fn block_lockers(cluster: &TestCluster) -> Vec<PathBuf> {
-    let lockers = Vec::from_iter(cluster.local.archive_dirs().iter().map(|store| store.join("lockers")));
-    for folder in &lockers {
-        take_away(folder);
-        fs::write(folder, "").unwrap();
-    }
-    lockers
+    cluster.local.archive_dirs().iter().map(|store| block_locker(store)).collect()
 }
 
 /// Moves the owner's only webhook to another receiver.
@@ -50,15 +61,12 @@ async fn an_old_database_sends_nothing_until_it_has_read_the_copy() {
 
     let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
     let lockers = block_lockers(&cluster);
-    let _index = start(&cluster, &old);
-    let has_tried = "CREATE TEMP TABLE tried (hooks CHECK (hooks > 0));
-        INSERT INTO tried SELECT count(*) FROM hooks WHERE failing = 1";
-    eventually("a try", async || (old.run(has_tried).is_ok() || !told(&removed).is_empty()).then_some(()))
-        .await;
-    for folder in &lockers {
-        fs::remove_file(folder).unwrap();
-        put_back(folder);
-    }
+    let index = start(&cluster, &old);
+    assert_eq!(balance(&index, shop.public()).await, 5);
+    let has_tried =
+        async || (index.log().contains("cannot follow the log") || !told(&removed).is_empty()).then_some(());
+    eventually("a try", has_tried).await;
+    lockers.into_iter().for_each(unblock_locker);
     eventually("the delivery", async || told(&added).take(&paid)).await;
     assert!(told(&removed).is_empty());
 }
@@ -118,7 +126,7 @@ async fn a_locker_keeps_a_value_that_its_writer_has_not_seen() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
     let call = async |action: Action, value: &'static str| {
         let (action, key) = (action.into(), vec![0; 16].into());
-        let request = LockerRequest { action, key, value: value.into(), seen: Vec::new() };
+        let request = LockerRequest { action, key, value: value.into(), ..Default::default() };
         cluster.via(0).use_locker(&request).await.unwrap()
     };
     eventually("both stores", async || (!call(Action::Put, "first").await.is_partial).then_some(())).await;
@@ -163,5 +171,81 @@ async fn two_processes_with_one_reader_go_on_sending_while_no_copy_can_be_read()
     for _ in 0..10 {
         let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
         eventually("the delivery", async || told(&receiver).take(&paid)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_that_was_paused_sends_nothing_from_a_database_that_was_put_back_meanwhile() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (removed, added) =
+        tokio::try_join!(Receiver::start(Behaviour::Accept), Receiver::start(Behaviour::Accept)).unwrap();
+    let ((old, lost), shop) = (tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap(), new_key());
+    let paused = start(&cluster, &old);
+    paused.api.set_webhook(shop.public(), &removed.url, Receiver::SECRET).await.unwrap();
+    paused.signal(Signal::STOP);
+    replace_webhook(&index_on(&cluster, 1, &[lost.location()], &LOOPBACK), shop.public(), &added).await;
+    let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+    let lockers = block_lockers(&cluster);
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+
+    paused.signal(Signal::CONT);
+    assert_eq!(balance(&paused, shop.public()).await, 5);
+    let list = paused.api.about(Method::GET, shop.public(), "webhooks").send().await.unwrap();
+    assert_eq!(list.status(), 503);
+    lockers.into_iter().for_each(unblock_locker);
+    eventually("the delivery", async || told(&added).take(&paid)).await;
+    assert!(told(&removed).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_secret_that_a_late_request_has_replaced_outlasts_the_database() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (receiver, shop) = (Receiver::start(Behaviour::Accept).await.unwrap(), new_key());
+    let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    for secret in [Receiver::SECRET, &format!("whsec_{}", "A".repeat(32))] {
+        start(&cluster, &lost).api.set_webhook(shop.public(), &receiver.url, secret).await.unwrap();
+    }
+    let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
+    let _index = start(&cluster, &empty);
+    eventually("a delivery that the shop can verify", async || told(&receiver).take(&paid)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_at_one_moment_give_an_owner_no_ninth_webhook() {
+    let (cluster, disk, owner) =
+        (small_cluster().await, Disk::empty(true).await.unwrap(), new_key().public());
+    let both = [0, 1].map(|number| index_on(&cluster, number, &[disk.location()], &LOOPBACK));
+    let set = async |number: usize| {
+        let url = format!("http://127.0.0.1:1/{number}");
+        both[number % 2].api.set_webhook(owner, &url, Receiver::SECRET).await.is_ok()
+    };
+    assert_eq!(futures::future::join_all((0..30).map(set)).await.into_iter().filter(|it| *it).count(), 8);
+    assert_eq!(both[0].api.get(owner, "webhooks").await.unwrap()["webhooks"].as_array().unwrap().len(), 8);
+}
+
+/// The release's index had no token. Its shop set `/gone` and removed it, and set `/kept`.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_releases_copies_fill_an_empty_database_and_are_not_needed_again() {
+    let cluster = small_cluster().await;
+    let copy = "lockers/74212719c3c70286b26881e044180e28/370090f2e0d9171aa3dc8586c01887c0";
+    let made = Path::new(env!("CARGO_MANIFEST_DIR")).join("../testing/index-rig/tests/deabbc1e").join(copy);
+    let [placed, _] = [0, 1].map(|it| cluster.local.archive_dirs()[it].join(copy));
+    fs::create_dir_all(placed.parent().unwrap()).unwrap();
+    fs::copy(made, &placed).unwrap();
+    let owner = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c";
+    let owner = tollgate_payment::Address::parse_or_key(owner).unwrap().0;
+    for _ in 0..2 {
+        let disk = Disk::empty(false).await.unwrap();
+        let index = start(&cluster, &disk);
+        let list = index.api.get(owner, "webhooks").await.unwrap();
+        let [hook] = &list["webhooks"].as_array().unwrap()[..] else { panic!("{list}") };
+        assert_eq!(
+            [&hook["id"], &hook["url"]],
+            ["4e7cb69d9a2a12efeefdf08b88bddf31", "http://127.0.0.1:9000/kept"]
+        );
+        let is_in_all_stores = "CREATE TEMP TABLE done (records CHECK (records = 2));
+            INSERT INTO done SELECT count(*) FROM records WHERE reach = 2";
+        eventually("the log to have it", async || disk.run(is_in_all_stores).ok()).await;
+        _ = fs::remove_file(&placed);
     }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod backups;
 mod copies;
+mod hook_faults;
 mod listener;
 mod moments;
 mod money;

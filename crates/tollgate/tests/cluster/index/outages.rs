@@ -49,9 +49,9 @@ async fn the_tables_of_the_release_are_upgraded_however_long_that_takes() {
     let start =
         async || balance(&index_on(&cluster, 0, &[disk.location()], &[]), cluster.alice.public()).await;
     start().await;
-    let slow = "DROP TABLE queues, refills, revisions, changes, earlier_starts;
+    let slow = "DROP TABLE hook_log, records, proposals, subscriptions, refills, revisions; UPDATE state SET format = 2;
         CREATE FUNCTION dawdle() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(11); END';
-        CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER') EXECUTE FUNCTION dawdle()";
+        CREATE EVENT TRIGGER dawdle ON ddl_command_end WHEN TAG IN ('DROP FUNCTION') EXECUTE FUNCTION dawdle()";
     disk.run(slow).unwrap();
     assert_eq!(start().await, 0);
 }

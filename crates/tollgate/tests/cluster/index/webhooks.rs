@@ -17,12 +17,13 @@ pub fn told(receiver: &Receiver) -> BTreeSet<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn webhooks_outlast_failures_and_a_kill_and_dead_receivers_delay_nobody() {
-    let (cluster, server) = tokio::join!(small_cluster(), Postgres::new(&[]));
-    let (databases, shop) = ([sqlite(&cluster, "index"), vec![server.as_ref().unwrap().url()]], new_key());
-    let run = async |number: u16| {
-        let mut index = index_on(&cluster, number, &databases[usize::from(number)], &LOOPBACK);
-        let (owner, start) =
-            (shop.for_invoice(&number.to_string()), async |it| Receiver::start(it).await.unwrap());
+    let run = async |is_postgres: bool| {
+        // Two indexes with one token would both send every webhook.
+        let (cluster, server) = tokio::join!(small_cluster(), Postgres::new(&[]));
+        let database =
+            if is_postgres { vec![server.as_ref().unwrap().url()] } else { sqlite(&cluster, "index") };
+        let mut index = index_on(&cluster, 0, &database, &LOOPBACK);
+        let (owner, start) = (new_key(), async |it| Receiver::start(it).await.unwrap());
         let (healthy, failing, hung) =
             (start(Behaviour::Accept).await, start(Behaviour::Fail).await, start(Behaviour::Hang).await);
         for receiver in [&hung, &failing, &healthy] {
@@ -33,7 +34,11 @@ async fn webhooks_outlast_failures_and_a_kill_and_dead_receivers_delay_nobody() 
         let all = BTreeSet::from_iter(mints.iter().map(|it| it.id().to_string()));
         cluster.accept_all(&mints).await;
         eventually("the healthy receiver's webhooks", async || (told(&healthy) == all).then_some(())).await;
-        assert!((1..=64).contains(&hung.requests()), "its first round is still under way");
+        assert!(
+            (1..=64).contains(&hung.requests()),
+            "its first round is still under way: {}",
+            hung.requests()
+        );
         let (_, event) = &healthy.accepted()[0];
         assert_eq!(
             (&event["type"], &event["data"]["payment"]["received"]),
@@ -69,7 +74,7 @@ async fn webhooks_outlast_failures_and_a_kill_and_dead_receivers_delay_nobody() 
             2
         );
     };
-    tokio::join!(run(0), run(1));
+    tokio::join!(run(false), run(true));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -18,7 +18,8 @@ const LOCKS: i32 = i32::from_be_bytes(*b"toll");
 const WORDS: &[(&str, &str)] = &[
     ("{bytes}", "bytea"),
     ("{rest of the schema}", include_str!("postgres.sql")),
-    ("{merge hooks}", include_str!("postgres_merge.sql")),
+    ("{drop the old trigger}", "DROP FUNCTION IF EXISTS merge_hook CASCADE"),
+    ("{greatest}", "greatest"),
     ("{clustered}", ""),
     ("{and a number}", ""),
     ("{for update}", "FOR UPDATE"),

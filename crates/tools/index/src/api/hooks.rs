@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, rejection::BytesRejection};
@@ -10,14 +11,15 @@ use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::time::timeout;
 use tollgate_api::ApiError;
-use tollgate_index_store::{Hook, Overtaken};
+use tollgate_index_store::{Hook, Overtaken, Record};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
 use super::request::Query;
 use super::{Failures, Reply, database_failed, request, unavailable};
-use crate::webhooks::copies::{Occasion, merge_owner};
+use crate::{ASK_WITHIN, now_us};
 
 const MAX_HOOKS: usize = 8;
 const SECRET_PREFIX: &str = "whsec_";
@@ -85,18 +87,22 @@ pub(super) async fn set_webhook(
     let hash = Sha256::new_with_prefix(caller.owner.0).chain_update(url.as_str()).finalize();
     let id = *hash.first_chunk().expect("a hash is longer");
     let hook = Hook { id, owner: caller.owner, url: url.into(), secret, token_sha256: caller.token_sha256 };
-    merge_with_copy(&caller, Occasion::BeforeChange).await?;
+    follow_log(&caller).await?;
     // The body may have been held back until the token was revoked.
     caller.judge().await?;
-    let Some(id) =
-        caller.database().set_hook(&hook, MAX_HOOKS, query.revision).await.map_err(change_failed)?
+    let Some(record) = caller
+        .database()
+        .propose_hook(hook, MAX_HOOKS, query.revision, now_us())
+        .await
+        .map_err(change_failed)?
     else {
         let why = format!("an owner has at most {MAX_HOOKS} webhooks");
         return Err(ApiError::new(StatusCode::CONFLICT, "too_many_webhooks", why));
     };
-    merge_with_copy(&caller, Occasion::AfterChange(id)).await?;
+    commit(&caller, &record).await?;
+    let Record { hook, .. } = record;
     let secret = Some(format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(&hook.secret)));
-    Ok(Json(Webhook { id: hex::encode(id), url: hook.url, secret, trouble: None }))
+    Ok(Json(Webhook { id: hex::encode(hook.id), url: hook.url, secret, trouble: None }))
 }
 
 /// The owner's webhooks
@@ -104,7 +110,7 @@ pub(super) async fn set_webhook(
     responses((status = 200, body = Webhooks, description = "Without their secrets."), Failures))]
 pub(super) async fn get_webhooks(caller: Caller) -> Reply<Webhooks> {
     require_owner(&caller)?;
-    merge_with_copy(&caller, Occasion::Reading).await?;
+    follow_log(&caller).await?;
     caller.judge().await?;
     let (revision, hooks) = caller.database().hooks(caller.owner).await.map_err(database_failed)?;
     let show = |(hook, trouble): (Hook, _)| Webhook {
@@ -129,20 +135,28 @@ pub(super) async fn remove_webhook(
     let absent =
         || ApiError::new(StatusCode::NOT_FOUND, "no_such_webhook", "the owner has no webhook with this ID");
     let id = hex::FromHex::from_hex(&path["id"]).map_err(|_| absent())?;
-    merge_with_copy(&caller, Occasion::BeforeChange).await?;
+    follow_log(&caller).await?;
     caller.judge().await?;
-    let was_there =
-        caller.database().remove_hook(caller.owner, id, query.revision).await.map_err(change_failed)?;
-    merge_with_copy(&caller, Occasion::AfterChange(id)).await?;
-    was_there.then_some(StatusCode::NO_CONTENT).ok_or_else(absent)
+    let removal = caller.database().propose_removal(caller.owner, id, query.revision, now_us()).await;
+    commit(&caller, &removal.map_err(change_failed)?.ok_or_else(absent)?)
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
 }
 
-async fn merge_with_copy(caller: &Caller, occasion: Occasion) -> Result<(), ApiError> {
-    merge_owner(&caller.api.index, caller.owner, occasion).await.map_err(|error| {
-        tracing::warn!("cannot merge an owner's webhooks with their copy: {error:#}");
+async fn follow_log(caller: &Caller) -> Result<(), ApiError> {
+    with_log(caller.api.index.log.follow(caller.database_number(), caller.database())).await.map(drop)
+}
+
+async fn commit(caller: &Caller, record: &Record) -> Result<(), ApiError> {
+    with_log(caller.api.index.log.commit(caller.database(), record)).await
+}
+
+async fn with_log<T>(work: impl Future<Output = anyhow::Result<T>>) -> Result<T, ApiError> {
+    timeout(ASK_WITHIN, work).await.context("it has taken too long").flatten().map_err(|error| {
+        tracing::warn!("a request cannot use the log of webhooks: {error:#}");
         unavailable(
             "index_unavailable",
-            "the index cannot compare the webhooks in its database with their copy in the archive",
+            "the index cannot reach its database, or its log of webhooks in the archive",
         )
     })
 }

@@ -1,119 +1,114 @@
-//! The index's locker in the archive, which holds one sealed copy of each owner's hooks.
+//! The index's locker in the archive, which holds the sealed log of webhooks' records.
 //!
 //! Others read the archive too. The seal's key comes from the index's token, of which the cluster stores only a hash.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
-use axum::body::Bytes;
+use futures::future::try_join_all;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac::{self, HMAC_SHA256};
-use sha2::{Digest, Sha256};
 use tollgate_client::Client;
-use tollgate_index_store::HookVersions;
+use tollgate_index_store::{Database, Hook, HookId, LogCursor, LogPage, Reach, Record, Start};
 use tollgate_payment::PublicKey;
-use tollgate_proto::v1::{LockerReply, LockerRequest, locker_request::Action};
+use tollgate_proto::v1::{LockerLog, LockerReply, LockerRequest, locker_request::Action};
 
-/// It names the copies' format. Another format gets other keys, and so leaves these copies alone.
-const LABEL: &str = "tollgate index hooks 1";
-
+/// An entry of the log has at most so many, which any request can carry.
+pub(super) const RECORDS_PER_ENTRY: usize = 16;
 /// A page of a listing has so many, unless it is the last.
 const KEYS_AT_ONCE: usize = 1_000;
+const COPIES_AT_ONCE: usize = 8;
 
-pub(super) type Key = [u8; 16];
-/// It changes when a copy is written, and when a store comes or goes.
-pub(super) type Stamp = [u8; 16];
-pub(super) type OwnersHooks = (PublicKey, HookVersions);
-
-/// How many of the stores a call has reached.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Reach {
-    Some,
-    All,
-}
-
-impl Reach {
-    fn of(reply: &LockerReply) -> Self {
-        if reply.is_partial { Self::Some } else { Self::All }
-    }
-}
-
-/// What the stores that answer have for one owner.
-pub(super) struct Stored {
-    /// `None` if it is absent or damaged.
-    pub copies: Vec<Option<OwnersHooks>>,
-    pub reach: Reach,
-    hashes: Vec<Bytes>,
-}
+/// What the last release kept of each owner: for each hook the time of its last change, a flag, and the hook with its start.
+type OldCopy = (PublicKey, BTreeMap<HookId, (u64, bool, Option<(Hook, u64)>)>);
 
 pub(super) struct Locker {
     client: Client,
-    naming: hmac::Key,
-    sealing: LessSafeKey,
+    key: LessSafeKey,
 }
 
 impl Locker {
     pub fn new(client: Client, token: &str) -> Self {
-        let derive = |purpose| {
-            hmac::sign(
-                &hmac::Key::new(HMAC_SHA256, format!("{LABEL} {purpose}").as_bytes()),
-                token.as_bytes(),
-            )
-        };
-        let sealing =
-            UnboundKey::new(&CHACHA20_POLY1305, derive("seal").as_ref()).expect("both have 32 bytes");
-        Self {
-            client,
-            naming: hmac::Key::new(HMAC_SHA256, derive("name").as_ref()),
-            sealing: LessSafeKey::new(sealing),
-        }
+        let key = hmac::sign(&hmac::Key::new(HMAC_SHA256, b"tollgate index hooks 1 seal"), token.as_bytes());
+        let key = UnboundKey::new(&CHACHA20_POLY1305, key.as_ref()).expect("both have 32 bytes");
+        Self { client, key: LessSafeKey::new(key) }
     }
 
-    pub fn key_of(&self, owner: PublicKey) -> Key {
-        *hmac::sign(&self.naming, &owner.0).as_ref().first_chunk().expect("a hash is longer")
-    }
-
-    pub async fn list(&self) -> Result<(Vec<(Key, Stamp)>, Reach)> {
-        let (mut keys, mut from, mut reach) = (Vec::new(), Some(0), Reach::All);
-        while let Some(first) = from {
-            let reply = self.client.use_locker(&request(Action::List, u128::to_be_bytes(first))).await?;
-            for item in &reply.items {
-                let (key, stamp) = item.split_first_chunk().context("a key is too short")?;
-                keys.push((*key, stamp.try_into()?));
+    pub async fn read(&self, from: &LogCursor) -> Result<(Vec<LogPage>, Reach)> {
+        let reply = self.client.use_locker(&log_request(Action::Read, from)).await?;
+        let page = |log: &LockerLog| {
+            let mut records = Vec::new();
+            for entry in log.values.iter().filter_map(|it| self.open(it, &[])) {
+                records.extend(
+                    borsh::from_slice::<Vec<Record>>(&entry)
+                        .context("a later release has written the log")?,
+                );
             }
-            let last = keys.last().filter(|_| reply.items.len() == KEYS_AT_ONCE);
-            from = last.and_then(|it| u128::from_be_bytes(it.0).checked_add(1));
-            reach = reach.min(Reach::of(&reply));
-        }
-        Ok((keys, reach))
-    }
-
-    pub async fn get(&self, key: Key) -> Result<Stored> {
-        let open = |value: &Bytes| {
-            let (nonce, sealed) = value.split_first_chunk::<NONCE_LEN>()?;
-            let (nonce, mut sealed) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
-            borsh::from_slice(self.sealing.open_in_place(nonce, Aad::from(key), &mut sealed).ok()?).ok()
+            Ok(LogPage { records, end: log.end.to_vec(), has_more: log.has_more, is_unknown: log.is_unknown })
         };
-        let reply = self.client.use_locker(&request(Action::Get, key)).await?;
-        let hashes = reply.items.iter().map(|it| Sha256::digest(it).to_vec().into()).collect();
-        Ok(Stored { copies: reply.items.iter().map(open).collect(), reach: Reach::of(&reply), hashes })
+        Ok((reply.logs.iter().map(page).collect::<Result<_>>()?, reach(&reply)))
     }
 
-    /// Replaces only what was read, since any other copy may hold a change that exists nowhere else. Gives `None` if no
-    /// store still had that.
-    pub async fn put(&self, copy: &OwnersHooks, read: Stored) -> Result<Option<Reach>> {
-        let (key, nonce, mut bytes) = (self.key_of(copy.0), rand::random(), borsh::to_vec(copy)?);
-        let sealed = self.sealing.seal_in_place_append_tag(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::from(key),
-            &mut bytes,
-        );
-        sealed.ok().context("cannot seal the copy")?;
-        let value = [&nonce[..], &bytes].concat().into();
-        let request = LockerRequest { value, seen: read.hashes, ..request(Action::Put, key) };
-        let reply = self.client.use_locker(&request).await?;
-        Ok((!reply.items.is_empty()).then(|| Reach::of(&reply)))
+    /// The cursor only spares the stores a search for their ends.
+    pub async fn append(&self, records: &[Record], near: &LogCursor) -> Result<Reach> {
+        let (nonce, mut bytes) = (rand::random(), borsh::to_vec(records)?);
+        let sealed =
+            self.key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes);
+        sealed.ok().context("cannot seal the records")?;
+        let request = LockerRequest {
+            value: [&nonce[..], &bytes].concat().into(),
+            ..log_request(Action::Append, near)
+        };
+        Ok(reach(&self.client.use_locker(&request).await?))
+    }
+
+    /// Gives the database the records of the last release's copies, from the stores that answer.
+    pub async fn import_old_copies(&self, database: &Database) -> Result<()> {
+        let ask = async |action: Action, key: u128| {
+            let key = key.to_be_bytes().to_vec().into();
+            self.client.use_locker(&LockerRequest { action: action.into(), key, ..Default::default() }).await
+        };
+        let (mut keys, mut from, mut read) = (Vec::new(), Some(0), Reach::All);
+        while let Some(first) = from {
+            let page = ask(Action::List, first).await?;
+            keys.extend(page.items.iter().filter_map(|it| Some(u128::from_be_bytes(*it.first_chunk()?))));
+            from = keys.last().filter(|_| page.items.len() == KEYS_AT_ONCE).and_then(|it| it.checked_add(1));
+            read = read.min(reach(&page));
+        }
+        for keys in keys.chunks(COPIES_AT_ONCE) {
+            let mut records = Vec::new();
+            for (key, reply) in
+                keys.iter().zip(try_join_all(keys.iter().map(|it| ask(Action::Get, *it))).await?)
+            {
+                read = read.min(reach(&reply));
+                for copy in reply.items.iter().filter_map(|it| self.open(it, &key.to_be_bytes())) {
+                    let (owner, hooks): OldCopy = borsh::from_slice(&copy)?;
+                    records.extend(hooks.into_iter().map(|(id, (version, _, hook))| match hook {
+                        Some((hook, since_us)) => {
+                            Record::setting(hook, version, Start { epoch: 0, since_us })
+                        }
+                        None => Record::removal(owner, id, version),
+                    }));
+                }
+            }
+            database.take_old_copies(records, Reach::None).await?;
+        }
+        database.take_old_copies(Vec::new(), read).await
+    }
+
+    /// Gives `None` for a value that is damaged, or is another's. The other stores make up for it.
+    fn open(&self, value: &[u8], label: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, sealed) = value.split_first_chunk::<NONCE_LEN>()?;
+        let (nonce, mut sealed) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
+        self.key.open_in_place(nonce, Aad::from(label), &mut sealed).ok().map(|it| it.to_vec())
     }
 }
 
-fn request(action: Action, key: Key) -> LockerRequest {
-    LockerRequest { action: action.into(), key: key.to_vec().into(), ..LockerRequest::default() }
+fn log_request(action: Action, cursor: &LogCursor) -> LockerRequest {
+    let marks = cursor.marks().map(|it| it.clone().into()).collect();
+    LockerRequest { action: action.into(), marks, ..LockerRequest::default() }
+}
+
+fn reach(reply: &LockerReply) -> Reach {
+    if reply.is_partial { Reach::Some } else { Reach::All }
 }

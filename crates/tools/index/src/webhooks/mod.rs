@@ -3,11 +3,10 @@
 //! Each hook has one round under way at a time, in a task of its own. Hooks that are failing have their own share of the
 //! tasks, and each receiver only a part of a share. So however many are dead, the others' rounds find room.
 
-pub(crate) mod copies;
 mod guard;
 mod locker;
+pub(crate) mod log;
 mod message;
-pub(crate) mod patrol;
 mod retries;
 mod share;
 
@@ -30,19 +29,28 @@ const CHECK_WITHIN: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// A killed sender's hooks wait this long.
 const LEASE_US: u64 = (CHECK_WITHIN.as_secs() + ANSWER_WITHIN.as_secs() + 2) * 1_000_000;
+/// A sender whose turn takes longer was paused, or has lost its database.
+const TURN_WITHIN: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(index: Arc<Index>, database: usize) -> Result<()> {
     let client = index.guard.client()?;
-    let mut shares = [false, true].map(Share::new);
+    let (mut shares, mut in_touch_since) = ([false, true].map(Share::new), Instant::now());
     loop {
-        if let Err(error) = turn(&index, database, &client, &mut shares).await {
+        // The database may have been put back unseen, so nothing is sent from it until it has read the log again.
+        let followed = index.log.last_followed(database).filter(|it| it.began >= in_touch_since);
+        let (stamp, ends_by) = (followed.map(|it| it.stamp), Instant::now() + TURN_WITHIN);
+        let outcome = turn(&index, database, &client, &mut shares, (stamp, ends_by)).await;
+        if let Err(error) = &outcome {
             tracing::warn!("cannot send the webhooks of {}: {error:#}", name(database));
             sleep(RETRY_AFTER).await;
+        }
+        if outcome.is_err() || Instant::now() > ends_by {
+            in_touch_since = Instant::now();
         }
     }
 }
 
-/// Looks for hooks that were put back from a backup, or whose times are from before the clock was set back.
+/// Looks for hooks that a dump has brought, that have missed payments, or whose times are from before the clock was set back.
 pub(crate) async fn watch(index: Arc<Index>, number: usize) -> Result<()> {
     let (database, mut last) = (&index.databases[number], None);
     loop {
@@ -59,7 +67,13 @@ pub(crate) async fn watch(index: Arc<Index>, number: usize) -> Result<()> {
 }
 
 /// Notes the rounds that have ended, and begins those that are due. If a round cannot be noted, it is repeated.
-async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut [Share; 2]) -> Result<()> {
+async fn turn(
+    index: &Arc<Index>,
+    database: usize,
+    client: &Client,
+    shares: &mut [Share; 2],
+    (stamp, ends_by): (Option<u64>, Instant),
+) -> Result<()> {
     let (database, mut ended) = (&index.databases[database], Vec::new());
     tokio::select! {
         Some(round) = shares[0].rounds.join_next() => ended.push(round?),
@@ -69,18 +83,18 @@ async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut
         ended.extend(share.take_ended()?);
     }
     database.end_rounds(ended).await?;
-    let (mut put_off, leased) = (Vec::new(), Instant::now());
+    let (Some(stamp), mut put_off) = (stamp, Vec::new()) else { return Ok(()) };
     for share in shares {
         let most = (share.room() as u32, share.deliveries);
-        for round in database.lease(share.is_failing, most, now_us(), now_us() + LEASE_US).await? {
-            let Some(seat) = share.seat(&round.hook.url) else {
+        for round in database.lease(share.is_failing, most, stamp, now_us(), now_us() + LEASE_US).await? {
+            let Some(seat) = share.seat(&round.hook.url).filter(|_| Instant::now() <= ends_by) else {
                 let outcome = retries::put_off(&round, now_us() + rand::random_range(0..share.put_off_us));
                 put_off.push((round, outcome));
                 continue;
             };
             let (index, client) = (index.clone(), client.clone());
             share.rounds.spawn(async move {
-                let (outcome, _seat) = (send_round(&index, &client, &round, leased).await, seat);
+                let (outcome, _seat) = (send_round(&index, &client, &round).await, seat);
                 (round, outcome)
             });
         }
@@ -88,23 +102,9 @@ async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut
     database.end_rounds(put_off).await
 }
 
-async fn send_round(index: &Index, client: &Client, round: &Round, leased: Instant) -> Outcome {
+async fn send_round(index: &Index, client: &Client, round: &Round) -> Outcome {
     if round.deliveries.is_empty() {
         return retries::after_sending(round, Vec::new(), now_us());
-    }
-    if round.is_edited {
-        index.copies.doubt_owner(round.hook.owner);
-    }
-    if !index.copies.was_merged_by(round.hook.owner, leased) {
-        // The merge may change the hook, so that must be leased again.
-        return match copies::merge_for_sender(index, round.hook.owner).await {
-            Ok(()) => retries::put_off(round, now_us()),
-            Err(_) => retries::without_sending(
-                round,
-                "the index has yet to read this webhook's copy in the archive".into(),
-                now_us(),
-            ),
-        };
     }
     let url = match destination(index, round).await {
         Ok(url) => url,
