@@ -1,11 +1,63 @@
 # Where CI's time goes
 
-- **Decision:** Everything that does not depend on timing runs at once, beside the build. The tests of real processes follow, with the machine to themselves, as before.
-- **Status:** In use. The saving below is an estimate from the parts' old times.
-- **Key figure:** The tests of real processes alone take 13.5 of CI's 22 to 25 minutes, so the aim of 15 is out of reach while they run as they do.
-- **What lost:** Running more fault scenarios at once, a test runner that overlaps test binaries, and shorter waits in the fault tests.
+- **Decision:** The lints run beside the build. Then all Rust tests come from one weighted queue of cargo-nextest, with the SDKs' tests beside it. Simulators get only the processor time that clusters leave, and clusters keep their files in memory.
+- **Status:** In use. It replaces [the first design](#the-first-design), in which the tests of real processes had the machine to themselves.
+- **Key figure:** A cluster test keeps 0.35 of a core busy, and a fault scenario about one. Run binary by binary, they left most of the machine idle.
+- **What lost:** The SDKs' tests inside the queue, less optimisation for the tests' build, and shorter waits in the fault tests.
 
-## The parts
+## The problem
+
+CI took 34 to 43 minutes on 32 cores. Some ninety test binaries ran in turn, each ending with its longest test alone. Then came the SDKs, and then four scenes in Python, two of which
+played four times. Every run also compiled 657d967a for the scenes, which did not use it.
+
+## What the tests cost
+
+We had no quiet machine. These are from one run at a load average of 100 to 400, nine tests at a time, with the server's outer crates at `opt-level = 1`. So the wall times are too high, and no change was timed alone.
+
+| part | wall time, summed | CPU time |
+| --- | --- | --- |
+| 469 cluster tests | 6,400 s | 2,300 s |
+| a fault scenario (five of 42) | 65 to 203 s | 61 to 178 s |
+| a hot scenario (two of 12) | 22 and 26 s | |
+| each of the simulator's seven tests of 200 seeds on slow machines | | over 100 s, when we stopped them |
+| Python's tests and lints | 519 s | 294 s |
+| building the workspace's tests, without the dependencies | | 54 min |
+| `cargo build --release`, about what 657d967a cost | | 96 min |
+| compiling the S3 server | | 5 min |
+
+The longest cluster tests take 140 to 180 s, nearly all of it waiting for the product's own timers. They now start first, so shortening them would gain little, and might ease them.
+
+## The design
+
+- **Two groups share the machine.** `real-time` has a slot for each core, and a weight of 1 stands for half a core, so its tests ask for about half of the machine. `simulated` runs in Linux's idle class, which any waking thread displaces at once.
+- **Three tests get room.** `retry_storm` starts four busy threads for each core, so it runs alone and last. `slow_survivor` and `archive_bill` take half of the slots each, after the other clusters. The other hot scenarios were one test, and now are one each.
+- **Files are in `/dev/shm`,** except in the tests of damaged, full, slow and hung disks, of installing, of small files and in the soak. The tests of the other crates stay on the disk too, since some depend on direct I/O or on the reuse of inodes.
+- **A process for each test** undid three things that a static had shared. The installation of DuckDB and the S3 server now takes a file lock, a range of ports is reserved by a UDP socket, and the stored clusters of old releases have a group of one.
+- **The build** leaves out the examples (about 7% of the workspace's compiling), which are still linted. cargo-deny and cargo-nextest come ready-made from conda-forge where micromamba is installed. The S3 server is compiled beside the build, and not after it.
+
+The workspace is still compiled three times: for the tests, for the lints (checked only), and its core again with the planted bugs. A test binary with little in it compiles and links in under a second, and the largest take minutes to optimise. So merging test binaries or a faster linker would gain little. We kept `opt-level = 3`, so that the tests run the code that ships.
+
+## The scenes
+
+| scene | the test that succeeds it, in `crates/tollgate/tests/cluster` |
+| --- | --- |
+| `narrow_node_keeps_leading` | `narrow_link.rs`, with the same link, load, resends, limit and four plays |
+| `follower_reads_back_first` | `follower_delay.rs`, with the same backlog, limit and four plays |
+| `clock_step_refuses_statuses` | `clock_steps.rs`, with twenty steps in one play instead of five in each of four |
+| `newest_disks_after_a_backup` | `newest_disks.rs`. It puts the witnesses' old copies of their marks back, where the scene unmounted their stores |
+
+With the two fixes undone, the first test failed with a wait of 26.2 s, where the scene had shown 26.3, and the second with 14 s. The other two show their open bugs.
+
+## Wrong guesses
+
+- We expected the cluster tests to be the largest cost. From the samples above, the fault scenarios take about as long, and the simulator's attacks more processor time.
+- We expected `nice` to protect a test from other users of the machine. Linux shares the processors between sessions first, so it acts only within one run.
+
+## The first design
+
+Everything that did not depend on timing ran at once, beside the build. The tests of real processes followed, with the machine to themselves, and took 13.5 of CI's 22 to 25 minutes.
+
+### The parts
 
 These are from one run on 32 cores, shortly before 87c17fa. Each part waited for the one before it.
 
@@ -24,7 +76,7 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 | the model of claims | 54 | no |
 | all other test binaries | about 120 | some |
 
-## What changed
+### What changed
 
 - The first five rows now run together. Cargo locks its folder, so the lints have their own. A machine with under 16 cores still runs them in turn, for want of memory.
 - The S3 server was compiled by the first cluster test that needed it, on every core, beside some thirty clusters with time limits. It is now installed with the build.
@@ -37,7 +89,7 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 - `archive_bill` runs beside the SDKs' tests, and no longer among thirty clusters. It scales a minute up to a month, so 18 further listings, as after handovers, use up its margin.
 - `scripts/quick-test` leaves out the simulator's scripted attacks, which took 298 s of it on a busy machine. After a change to one line of `multiraft` it takes 400 s of CPU, half of that to build. That was 201 s at a load average of 126.
 
-## What we left
+### What we left
 
 Most of the rest is waiting, and more clusters at once would shorten it. But these tests hold nodes to limits such as 10 s for a claim, which [starved nodes have missed](../fixed-bugs/before-f27bd9e.md#tests-that-were-themselves-wrong).
 A runner that overlaps test binaries would put the simulator's threads beside them in the same way. Two cluster tests watch for 120 s that no node stops, and shortening that would ease them.
