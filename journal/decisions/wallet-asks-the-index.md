@@ -11,7 +11,7 @@ A node filters the feed after it has read it, so each wallet cost as much as the
 
 ## In detail
 
-- The wallet reads `payments?with_spent=true&wait_for=now` from where it last stopped. The index gives one order and one moment, so the wallet no longer waits for shards or keeps a cursor. After a restore it reads its own payments again.
+- The wallet reads `payments?with_spent=true&wait_for=now` from where it last stopped. The index gives one order and one moment, so the wallet no longer waits for shards or keeps a cursor. It reads all its own payments again after a restore, after a payment of its own has expired, and if its coins do not add up to the index's balance. Our first version went by the epoch alone, which a start from a backup does not raise.
 - It keeps the unspent coins with their timestamps, the head, and the IDs of its own payments by reference. An entry does not say how much each payee got, and understates a payment that also spent an invoice key's coin. So before a decision the wallet reads a copy's payment back from the ledger.
 - The head is the key's first coin. The payment that spends it passes the role to its first output to the key, or else to the oldest coin. That replaces the ranks. A head stays the head until it is spent, which is all that the proof needs.
 - An index that began from an export still gives the balance. It serves the rest only for a folder that has already read past the export, or a key that was made over an hour after it and then had no coin.

@@ -378,6 +378,7 @@ impl Wallet {
         self.in_doubt = None;
         if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
             // It may have waited for an input that a restore has lost. If this check fails, the outcome still stands.
+            self.holdings.books = Books::default();
             _ = self.refresh().await;
         }
         self.save()?;

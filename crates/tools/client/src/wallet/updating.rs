@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tollgate_payment::{Address, Input, PaymentId, PublicKey};
 
 use super::once::in_time;
-use super::{Anchor, Books, LOOKUPS_AT_ONCE, Wallet, WalletError, WalletEvent};
+use super::{Anchor, Books, LOOKUPS_AT_ONCE, Wallet, WalletError, WalletEvent, selection};
 use crate::CoinState;
 use crate::index::{Entry, Extent, Index, IndexError};
 
@@ -102,13 +102,21 @@ impl Wallet {
                 outcome => outcome,
             };
             let extent = extent.or_else(|error| self.save().and(Err(error)))?;
-            let (holdings, until_us) = (&mut self.holdings, extent.complete_until_us.0 as u64);
+            let (coins, until_us) = (self.holdings.books.coins(owner), extent.complete_until_us.0 as u64);
+            let told = within(deadline, index.balance_at(Address(owner), until_us)).await?;
+            let holdings = &mut self.holdings;
+            // A cluster that was started from a backup has lost payments with no new epoch.
+            if (told.balance.0, told.coins) != (selection::total(&coins), coins.len() as u64) {
+                holdings.books = Books::default();
+                in_time(deadline)?;
+                continue;
+            }
             holdings.books.next_us = holdings.books.next_us.max(until_us + 1);
             holdings.spent_unseen.iter_mut().for_each(|(_, by_us)| *by_us = until_us.min(*by_us));
             let head = holdings.books.head(owner).filter(|_| !extent.may_lost_payments_return());
             holdings.anchor = head.map(|coin| Anchor { coin, epoch: extent.epoch });
             holdings.set_aside.clear();
-            if self.replace_coins(self.holdings.books.coins(owner), deadline).await? {
+            if self.replace_coins(coins, deadline).await? {
                 return Ok(extent);
             }
             in_time(deadline)?;

@@ -124,6 +124,17 @@ async fn a_search_that_had_not_passed_the_cut_goes_on_into_the_next_epoch() {
 }
 
 #[tokio::test]
+async fn a_balance_forgets_a_payment_that_is_lost_with_no_new_epoch() {
+    let cluster = StubCluster::default();
+    let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    cluster.give(wallet.owner(), &[7]);
+    wallet.search().await.unwrap();
+    cluster.restore(1);
+    cluster.0.lock().epoch = 0;
+    assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 100));
+}
+
+#[tokio::test]
 async fn a_sweep_blames_a_receipt_that_is_lost_for_good() {
     let cluster = StubCluster::default();
     let ([head, receipt], keys) = ([(); 2].map(|()| sale(&cluster, key(1).public(), "")), [key(1)]);

@@ -36,9 +36,6 @@ async fn answer(
     if number("from").or(number("at")).is_some_and(|it| it < ledger.index_start_us) {
         return Err(refusal("before_start"));
     }
-    if route == "balance" {
-        return Ok(Json(json!({ "balance": "0", "coins": 0, "complete_until_us": "0" })));
-    }
     if route == "coins" {
         let own = ledger.unspent.iter().filter(|(_, it)| it.owner == owner);
         let coins = Vec::from_iter(own.map(|(coin, it)| json!({ "coin": coin, "amount": it.amount })));
@@ -46,6 +43,14 @@ async fn answer(
     }
     // After an export, payments are dated from two hours later.
     let offset_us = if ledger.index_start_us == 0 { 0 } else { ledger.index_start_us + 7_200_000_000 };
+    if route == "balance" {
+        let count = number("at").unwrap().saturating_sub(offset_us) as usize;
+        let past = || ledger.records.iter().take(count).map(SignedPayment::payment);
+        let spent = HashSet::<Input>::from_iter(past().flat_map(Payment::inputs));
+        let own = past().flat_map(Payment::coins).filter(|it| it.owner == owner && !spent.contains(it));
+        let (balance, coins) = own.fold((0, 0), |(sum, coins), it| (sum + it.amount.get(), coins + 1));
+        return Ok(Json(json!({ "balance": balance.to_string(), "coins": coins, "complete_until_us": "0" })));
+    }
     let from_us = number("cursor").or(number("from")).unwrap();
     let all = (offset_us + 1..).zip(&ledger.records).filter(|(timestamp_us, _)| *timestamp_us >= from_us);
     let mut own = all.filter_map(|(timestamp_us, it)| entry(owner, timestamp_us, it.payment()));
