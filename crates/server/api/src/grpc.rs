@@ -6,9 +6,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::{Extension, Router, extract, extract::State};
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{
-    Amount, ClientRequest, ClientResponse, MAX_SIGNED_BYTES, Output, PaymentStatus, PublicKey,
-};
+use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES, PublicKey};
 use tollgate_proto::v1::feed_server::FeedServer;
 use tollgate_proto::v1::locker_request::Action;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
@@ -22,9 +20,7 @@ use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
-use crate::{
-    Caller, CoverQuestion, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup,
-};
+use crate::{Caller, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup};
 
 /// Each may cost a read of every store.
 const MOST_LOG_MARKS: usize = 32;
@@ -251,20 +247,6 @@ impl Tollgate for Grpc {
         let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
         let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
         Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner)).await?))
-    }
-
-    async fn get_cover(&self, request: Request<v1::CoverRequest>) -> GrpcResult<v1::Cover> {
-        let (caller, asked) = (self.payer_or_reader(&request)?, request.get_ref());
-        let output = |amount| asked.owner[..].try_into().map(|key| Output { owner: PublicKey(key), amount });
-        let output = Amount::new(asked.amount).map(output).transpose();
-        let lost_output = output.map_err(|_| Status::invalid_argument("an owner is 32 bytes"))?;
-        let payment = payment_id(&asked.payment_id)?;
-        let is_accepted = match self.service.ask_one(caller, ClientRequest::Status(payment)).await {
-            ClientResponse::Status(PaymentStatus::Unavailable(_)) => return or_retry(None),
-            ClientResponse::Status(status) => status == PaymentStatus::Accepted,
-            other => unreachable!("{other:?} answers another request"),
-        };
-        or_retry(self.service.cover(caller, CoverQuestion { payment, is_accepted, lost_output }).await)
     }
 
     async fn use_locker(&self, request: Request<v1::LockerRequest>) -> GrpcResult<v1::LockerReply> {

@@ -15,12 +15,11 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Ledger, Output, PaymentId, PaymentRecord, PublicKey, Retry,
-    RetryReason,
+    ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::LockerReply;
-use tollgate_proto::v1::{Cover, Reservation, Watermark};
+use tollgate_proto::v1::{Reservation, Watermark};
 use tollgate_topology::{ClientId, FeedShare, Scopes};
 
 use crate::{Caller, Denied};
@@ -149,11 +148,6 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
-    /// The caller has just been charged for the status. `None` means "retry".
-    fn cover(&self, _caller: Caller, _question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
-        Box::pin(async { Some(Cover::default()) })
-    }
-
     fn has_rate_limit(&self, _caller: Caller) -> bool {
         false
     }
@@ -177,13 +171,6 @@ pub trait Service: Send + Sync + 'static {
     fn accepted_here(&self, _caller: Caller, _payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
         Box::pin(async { None })
     }
-}
-
-/// The fields of `CoverRequest`, which `tollgate.proto` describes, and the payment's status.
-pub struct CoverQuestion {
-    pub payment: PaymentId,
-    pub is_accepted: bool,
-    pub lost_output: Option<Output>,
 }
 
 /// The actions of `UseLocker`, which `tollgate.proto` describes.

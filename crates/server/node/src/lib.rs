@@ -25,7 +25,6 @@ mod bad_link;
 mod catching_up;
 pub mod config;
 mod confirmation;
-mod covers;
 mod data_dir;
 mod first_data;
 mod footprint;

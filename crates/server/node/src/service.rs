@@ -8,8 +8,7 @@ use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
 use tollgate_api::{
-    Caller, Cover, CoverQuestion, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service,
-    Watermark,
+    Caller, Denied, LockerCall, LockerReply, RecordRead, Replier, Reservation, Service, Watermark,
 };
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_archiver::{Archiver, find_record, locate_here, read_record};
@@ -186,15 +185,6 @@ impl Service for PublicService {
                 ShardReply::Reserved(first) => Some(Reservation { value: first.to_vec().into() }),
                 ShardReply::Expired => Some(Reservation::default()),
                 _ => None,
-            }
-        })
-    }
-
-    fn cover(&self, caller: Caller, question: CoverQuestion) -> BoxFuture<'_, Option<Cover>> {
-        Box::pin(async move {
-            match self.has_cover || (question.lost_output.is_none() && self.last_lost_expiry > Expiry(0)) {
-                true => crate::covers::answer(&self.archiver, caller.client, question).await,
-                false => Some(Cover::default()),
             }
         })
     }

@@ -90,7 +90,6 @@ impl Thief<'_> {
             "GetWatermark" => call!(get_watermark, about),
             "GetCoin" => call!(get_coin, v1::CoinRequest { coin: [&key[..], &[0, 0]].concat().into() }),
             "GetAccess" => call!(get_access, v1::AccessRequest { owner: key, ..Default::default() }),
-            "GetCover" => call!(get_cover, v1::CoverRequest { payment_id: key, ..Default::default() }),
             "Reserve" => call!(reserve, v1::ReserveRequest { key: key.clone(), value: key }),
             "UseLocker" => {
                 call!(use_locker, v1::LockerRequest { key: key.slice(..16), ..Default::default() })

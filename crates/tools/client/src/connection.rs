@@ -92,15 +92,6 @@ impl Connection {
         Ok(self.grpc.clone().get_access(self.request(request)).await?.into_inner())
     }
 
-    pub(crate) async fn cover(&self, request: v1::CoverRequest) -> Result<v1::Cover, ConnectionError> {
-        match self.grpc.clone().get_cover(self.request(request)).await {
-            Err(status) if status.code() == tonic::Code::Unimplemented => Err(ConnectionError::Broken(
-                "the node must be upgraded, to say what a restore has covered".into(),
-            )),
-            reply => Ok(reply?.into_inner()),
-        }
-    }
-
     pub(crate) async fn use_locker(
         &self,
         request: v1::LockerRequest,

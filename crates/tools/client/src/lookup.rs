@@ -1,9 +1,7 @@
 //! Reading whole payments back from the ledger, however old they are.
 
 use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
-use tollgate_proto::v1::{
-    Access, AccessRequest, Cover, CoverRequest, LockerReply, LockerRequest, access::Level,
-};
+use tollgate_proto::v1::{Access, AccessRequest, LockerReply, LockerRequest, access::Level};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -56,19 +54,6 @@ impl Client {
         let token_sha256 = token_sha256.map(Vec::from).unwrap_or_default().into();
         let request = &AccessRequest { token_sha256, owner: owner.0.to_vec().into() };
         self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
-    }
-
-    /// Whether a restore may have lost a refund of this accepted payment, and covered coins that came from that refund.
-    pub async fn may_have_covered_refund(&self, id: PaymentId) -> Result<bool, Error> {
-        Ok(self.cover_of_accepted(id).await?.may_predate_a_cover)
-    }
-
-    async fn cover_of_accepted(&self, id: PaymentId) -> Result<Cover, Error> {
-        self.ask_about_cover(&CoverRequest { payment_id: id.0.to_vec().into(), ..Default::default() }).await
-    }
-
-    async fn ask_about_cover(&self, request: &CoverRequest) -> Result<Cover, Error> {
-        self.persist(|at| async move { Ok(self.connection(at).await?.cover(request.clone()).await?) }).await
     }
 
     /// Reads or writes the values that the archive keeps for this token.

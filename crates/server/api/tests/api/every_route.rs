@@ -114,9 +114,6 @@ fn sample(route: &str) -> (String, Bytes) {
         "Tollgate/UseLocker" => {
             grpc(v1::LockerRequest { key: vec![0; 16].into(), ..Default::default() }.encode_to_vec())
         }
-        "Tollgate/GetCover" => {
-            grpc(v1::CoverRequest { payment_id: id.0.to_vec().into(), ..Default::default() }.encode_to_vec())
-        }
         "Tollgate/GetAccess" => {
             grpc(v1::AccessRequest { owner: SHOP.0.to_vec().into(), ..Default::default() }.encode_to_vec())
         }

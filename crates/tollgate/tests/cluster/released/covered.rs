@@ -60,10 +60,11 @@ async fn check_old_payments(ledger: &Released, index: &Index) -> i128 {
     let (sales, until_us) = (page["payments"].as_array().unwrap(), number(&page["covered_until_us"]));
     assert!(sales.len() == 2 && sales.iter().all(|it| number(&it["timestamp_us"]) <= until_us), "{page}");
     for sale in sales {
-        let refund =
-            format!("wallet --wallet shop refund {} --index {}", sale["id"].as_str().unwrap(), index.url);
-        let refusal = ledger.refusal(&refund);
-        assert!(refusal.contains("covered"), "{refusal}");
+        let (id, amount) = (sale["id"].as_str().unwrap(), number(&sale["received"]));
+        for words in [format!("refund {id}"), format!("receive {id}:0 {amount}")] {
+            let refusal = ledger.refusal(&format!("wallet --wallet shop {words} --index {}", index.url));
+            assert!(refusal.contains("covered"), "{words}: {refusal}");
+        }
     }
 
     let listed = || fs::read(ledger.local.dir().join("import.coins.csv")).unwrap();
@@ -104,6 +105,14 @@ async fn a_covered_ledger_opens_balances_and_guards_its_refunds_through_another_
     let kept = Index::start(&ledger, 7304, "--database index.sqlite");
     assert_eq!(check_old_payments(&ledger, &kept).await, until_us);
     check_books(&ledger, 7570).await;
+
+    let at_index = |name, words: String| ledger.wallet(name, &format!("{words} --index {}", kept.url));
+    let sale = at_index("carol", format!("pay {} 9", address(&ledger, "shop")));
+    let sale = sale["id"].as_str().unwrap();
+    at_index("shop", format!("receive {sale}:0 9"));
+    // The cover does not touch its refund, which only waits, as all do for an hour after a loss.
+    let refusal = ledger.refusal(&format!("wallet --wallet shop refund {sale} --index {}", kept.url));
+    assert!(refusal.contains("could yet be sent again"), "{refusal}");
 
     let covered = fs::read_to_string(ledger.local.dir().join("import.coins.csv")).unwrap();
     let mint = &covered.trim().rsplit(',').next().unwrap()[..64];

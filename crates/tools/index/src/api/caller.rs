@@ -73,9 +73,13 @@ impl FromRequestParts<Arc<Api>> for Caller {
         caller.last_loss_us = access.last_loss_us;
         (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
         caller.lost_until_us = end_us(access.last_lost_expiry);
-        caller.covered_until_us = access.covered_until.map_or(caller.lost_until_us, end_us);
+        caller.covered_until_us = covered_until_us(&access);
         Ok(caller)
     }
+}
+
+fn covered_until_us(access: &Access) -> u64 {
+    end_us(access.covered_until.unwrap_or(access.last_lost_expiry))
 }
 
 /// The end of a second. Zero stands for none.
@@ -147,4 +151,18 @@ impl Caller {
 pub(super) fn cluster_failed(error: tollgate_client::Error) -> ApiError {
     tracing::warn!("a request has failed: {error}");
     unavailable("cluster_unavailable", "the index cannot ask the cluster")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_does_not_say_rules_out_no_cover_unless_nothing_was_lost() {
+        let said =
+            [(None, 0), (None, 9), (Some(0), 9), (Some(4), 9)].map(|(covered_until, last_lost_expiry)| {
+                covered_until_us(&Access { covered_until, last_lost_expiry, ..Access::default() })
+            });
+        assert_eq!(said, [0, 10_000_000, 0, 5_000_000]);
+    }
 }
