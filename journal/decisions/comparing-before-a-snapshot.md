@@ -33,6 +33,11 @@ A new replica has no state, so a repair onto another node never waits. If the se
 
 The directory has no payments, and is judged by its lineage alone. Entries that a replica has stored and not applied are not compared either, since it cannot tell them from those of a deposed leader.
 
+## How often it runs
+
+In the simulator's storms of seeds 0 to 399 the lineage placed every replica, so none compared. To test the comparison amid faults, we ran the same seeds with a patch under which a lineage vouches for nothing.
+That began 1,144 comparisons, with 562 searches in a spool and 613 in the archive. No sound replica stopped or was left behind, and 45 runs lost a majority or an entry for good, as many as without the patch.
+
 ## Options that we rejected without building them
 
 - **Only the last payment,** as the review proposed. Two histories can have the same payment at the same position after different ones, if clients send again. The hash costs little more.
