@@ -17,13 +17,15 @@ We had no quiet machine. These are from one run at a load average of 100 to 400,
 | part | wall time, summed | CPU time |
 | --- | --- | --- |
 | 469 cluster tests | 6,400 s | 2,300 s |
-| a fault scenario (five of 42) | 65 to 203 s | 61 to 178 s |
+| a fault scenario (twelve of 40) | 41 to 203 s | 38 to 178 s |
 | a hot scenario (two of 12) | 22 and 26 s | |
 | each of the simulator's seven tests of 200 seeds on slow machines | | over 100 s, when we stopped them |
 | Python's tests and lints | 519 s | 294 s |
 | building the workspace's tests, without the dependencies | | 54 min |
 | `cargo build --release`, about what 657d967a cost | | 96 min |
 | compiling the S3 server | | 5 min |
+| the lints | | 13 min |
+| the planted bugs: their build, and their run | | 16 and 17 min |
 
 The longest cluster tests take 140 to 180 s, nearly all of it waiting for the product's own timers. They now start first, so shortening them would gain little, and might ease them.
 
