@@ -61,6 +61,7 @@
 - [Follow or scatter](follow-or-scatter.md)
 - [Fuzzing](fuzzing.md)
 - [SDKs for Go and TypeScript](go-and-typescript.md)
+- [Workloads for the hard cases](hard-workloads.md)
 - [A review of held answers, and a cure for the stall after one restart](held-answers-review.md)
 - [A review of the tests that held answers changed](held-answers-tests.md)
 - [Holding answers until every voter or the archive knows](held-answers.md)
