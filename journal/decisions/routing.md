@@ -1,6 +1,6 @@
 # Routing requests to their homes
 
-- **Decision:** A busy client sends each request to its home's leader, or to a node in that leader's row or column. Distance is one factor in the cost by which it already balances.
+- **Decision:** A busy client sends each request to a follower in its home's team, or in that team's row or column. Where all nodes lead, each is a team by itself. Distance is one factor in the cost by which it already balances.
 - **Status:** In use, in the Rust SDK. On separate machines it has run, but not in turns with an unrouted client.
 - **Key figure:** On six nodes at 200,000 a second, the median falls from 35 to 31 ms. The servers' CPU does not change, and in overload they accept 3 to 6% less.
 - **What lost:** Routing a light load, holding calls for a full window, and avoiding a slow endpoint more sharply.
@@ -73,19 +73,34 @@ We stopped nodes for 4 s with their connections open, among 18 processes at 30,0
 In the two runs that were traced, the slowest percent spent 14 and 27 ms at the client, and 391 and 178 on hops between nodes. We first blamed the election. But the p99 of the worst second
 stayed near 1.04 s in most runs when that became quicker, which points to the validator's resending after a second. We changed nothing in the client.
 
+## Teams with one leader
+
+A leader that has three nodes' shards should check no signatures. So a team's *doors* are its followers, and a node that is a team by itself is its own door.
+The rest of the rule stayed, with teams in the place of nodes. The tables above are of clusters in which every node leads.
+
+| question | we chose | and not | because |
+| --- | --- | --- | --- |
+| How many links to a team? | Both followers up to nine in all, and otherwise one, by the client's seat | Always both | Eighteen teams would take 36 links, and 54,000 requests a second to fill them. |
+| What does `grid_urls` hold? | Every node, team by team | The leaders alone, or nothing | The SDK of deabbc1e would send everything to the leaders, or its reader of the feed would not find them. |
+| What keeps other clients off a leader? | It states 64 more waits for its lanes, and 10 ms at most | A fixed time, or a refusal | An idle leader is the shortest way, and a refusal costs a round trip. The figures are reasoned, and not tuned. |
+
+HTTP has no `slowness_us`. So the Python, Go and TypeScript SDKs give a leader the share that they give any node, until it is slow (Python) or refuses.
+
 ## In detail: routing
 
 A request's **home** is the shard of its payment ID. The node that takes a request passes it to the home's leader, and in a large cluster does so
-through a relay, unless the two share a row or a column of the [grid](../../docs/overload.md#packets-and-links). A busy client can save those hops. This is
+through a relay, unless the two teams share a row or a column of the [grid](../../docs/overload.md#packets-and-links). A busy client can save those hops. This is
 optional, and a wrong or stale choice only costs the hops again. The Rust SDK [does it](../../crates/tools/client/src/dispatch/router.rs) unless it is made with `Client::in_order`.
 
 1. **Route only while you make 1,500 requests a second for each link,** and stop at half of that. Routing divides each batch among your links, and a
    packet for one or two requests costs a node more than it saves.
-2. **Call `GetLeaders` once a second.** It gives each range's leader, and every node's URL in the order of the grid. Use only the URLs that are in your own
+2. **Call `GetLeaders` once a second.** It gives each range's leader, and every node's URL, team by team in the order of the grid. Use only the URLs that are in your own
    list, so that your token goes nowhere else. A client that knows the nodes by other names than their `api_address` cannot route.
-3. **Keep a link to every node if there are at most nine.** Otherwise keep one to each column, along a diagonal that you draw at random, so that you
-   have most rows too.
-4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node that only shares a row or column with the leader, and by 16 for one
-   that shares neither. So a node that is slow, or leads a hot shard, still gets less.
+3. **Keep the first of these sets of links that you can fill.** When a link fails, another door stands in, and a leader only if none is left.
+   - Every door, if there are at most nine.
+   - One door of each team, if there are at most 24 teams and they have followers.
+   - One door in each column, if there are over nine teams. Follow a diagonal that you draw at random, so that you have most rows too.
+4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node whose team only shares a row or column with the home's, and by 16 for one
+   that shares neither. So a node that is slow, or whose team leads a hot shard, still gets less.
 
 The first two bytes of the ID are enough to find the home. Under `follow` they are bytes 20 and 21 of the body.

@@ -188,16 +188,7 @@ impl Tollgate for Grpc {
 
     async fn get_leaders(&self, request: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {
         self.payer_or_reader(&request)?;
-        let range = |(first_prefix, url): (_, Option<_>)| v1::RangeLeader {
-            first_prefix,
-            url: url.unwrap_or_default(),
-        };
-        let (columns, urls) = self.service.grid();
-        Ok(Response::new(v1::Leaders {
-            ranges: self.service.leaders().into_iter().map(range).collect(),
-            grid_urls: urls.into_iter().map(Option::unwrap_or_default).collect(),
-            grid_columns: columns as u32,
-        }))
+        Ok(Response::new(self.service.leaders()))
     }
 
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {

@@ -30,6 +30,6 @@ pub use server::{ApiServer, Limits};
 pub use service::{JointStreams, LockerCall, RecordRead, Replier, Service};
 pub use tollgate_proto::LAST_RESORT_SLOWNESS_US;
 pub use tollgate_proto::Tag;
-pub use tollgate_proto::v1::{LockerLog, LockerReply};
+pub use tollgate_proto::v1::{Leaders, LockerLog, LockerReply, RangeLeader};
 pub use tollgate_proto::v1::{Reservation, Watermark};
 pub use tollgate_topology::Scope;

@@ -53,14 +53,9 @@ pub trait Service: Send + Sync + 'static {
         self.ledger().issuer
     }
 
-    /// Each range's first prefix, ascending, and the URL of its leader, if that is known and takes requests.
-    fn leaders(&self) -> Vec<(u32, Option<String>)> {
-        Vec::new()
-    }
-
-    /// The number of columns in the grid of nodes, and row by row each node's URL, if it takes requests.
-    fn grid(&self) -> (usize, Vec<Option<String>>) {
-        (0, Vec::new())
+    /// Who leads each range, and the teams in their grid.
+    fn leaders(&self) -> crate::Leaders {
+        Default::default()
     }
 
     /// How late the node runs, in microseconds. Each batch of answers says so, and clients choose endpoints by it.

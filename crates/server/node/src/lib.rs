@@ -47,6 +47,7 @@ mod rotator;
 mod service;
 mod slowness;
 mod starting;
+mod steering;
 mod superseded;
 mod tokens;
 pub mod upgraded;

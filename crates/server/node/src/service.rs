@@ -1,7 +1,7 @@
 //! The node, as the public API sees it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
@@ -15,15 +15,14 @@ use tollgate_archiver::{Archiver, find_record, locate_here, read_record};
 use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
-use tollgate_mesh::Grid;
 use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
-use tollgate_topology::{ClientId, FeedShare, NodeId, Scope, Scopes};
+use tollgate_topology::{ClientId, FeedShare, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
+use crate::steering;
 use crate::tokens::Access;
-use crate::upkeep::mesh_members;
 
 pub struct PublicService {
     pub ledger: Ledger,
@@ -66,11 +65,6 @@ impl PublicService {
     }
 }
 
-fn url_of(view: &View, node: NodeId) -> Option<String> {
-    let profile = &view.node(node)?.profile;
-    profile.role.validates().then(|| profile.api_address.clone())
-}
-
 impl Service for PublicService {
     fn ledger(&self) -> Ledger {
         self.ledger
@@ -105,29 +99,13 @@ impl Service for PublicService {
         tollgate_payment::Appointment::at(&self.ledger, &self.view.borrow().rotations.all, u64::MAX).issuer
     }
 
-    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+    fn leaders(&self) -> tollgate_api::Leaders {
         let view = self.view.borrow().clone();
-        let url = |leader| url_of(&view, leader);
-        view.shards
-            .routes()
-            .iter()
-            .map(|route| (route.range.first, route.serving_node().and_then(url)))
-            .collect()
-    }
-
-    fn grid(&self) -> (usize, Vec<Option<String>>) {
-        let view = self.view.borrow().clone();
-        let grid = Grid::new(mesh_members(&view).map(|node| node.id));
-        (grid.columns(), grid.nodes().iter().map(|&node| url_of(&view, node)).collect())
+        steering::leaders(&view)
     }
 
     fn slowness_us(&self) -> u32 {
-        let meters = self.admission.meters();
-        if meters.is_starved.load(Relaxed) {
-            return tollgate_api::LAST_RESORT_SLOWNESS_US;
-        }
-        // Validating is the only work that can leave a crowded lane at once, so clients are told of four waits for it.
-        meters.slowness_us.load(Relaxed).saturating_add(4 * meters.lane_wait_us.load(Relaxed))
+        steering::slowness_us(self.admission.meters())
     }
 
     fn is_alive(&self) -> bool {

@@ -57,6 +57,7 @@ pub fn measure(
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
     let (mut is_starved, mut bad_link, started) = (false, BadLinkMemory::default(), Instant::now());
+    let mut seen_version = None;
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = storage.totals();
@@ -84,7 +85,11 @@ pub fn measure(
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
-        let fault = mesh.probe_links(id, &Vec::from_iter(own_groups(&view.current(), id)));
+        let view = view.current();
+        if seen_version.replace(view.version) != Some(view.version) {
+            meters.has_followers.store(crate::steering::has_followers(&view, id), Relaxed);
+        }
+        let fault = mesh.probe_links(id, &Vec::from_iter(own_groups(&view, id)));
         let of_link = bad_link.added_slowness(started.elapsed(), fault);
         let has_bad_link = fault == LinkFault::Own && !of_link.is_zero();
         let slowness = Slowness::from(stated + of_link);

@@ -1,4 +1,4 @@
-//! Which node leads each range of IDs, and where the nodes lie in their grid. It is only a hint, since any node serves
+//! Which node leads each range of IDs, and where the teams lie in their grid. It is only a hint, since any node serves
 //! any shard.
 
 use std::collections::HashMap;
@@ -24,12 +24,28 @@ pub(crate) struct Leaders {
 /// One answer to `GetLeaders`, in terms of a client's own list of endpoints.
 #[derive(Debug, Default)]
 pub(crate) struct Layout {
-    /// Each range's first prefix, ascending, and its leader.
-    ranges: Vec<(u32, Option<GridPlace>)>,
-    /// Where each endpoint lies, if the cluster knows it by that URL.
+    ranges: Vec<Range>,
+    /// Where each endpoint's team lies, if the cluster knows the endpoint by that URL.
     pub places: Vec<Option<GridPlace>>,
+    /// Row by row. Where every node leads, each is a team by itself.
+    pub teams: Vec<Team>,
     pub nodes: usize,
     pub columns: usize,
+}
+
+#[derive(Debug)]
+struct Range {
+    first_prefix: u32,
+    /// Its leader's position among the endpoints, and the place of that node's team.
+    leader: Option<usize>,
+    place: Option<GridPlace>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Team {
+    pub place: GridPlace,
+    /// The endpoints that should take its requests: its followers, or its leader if the client knows none of those.
+    pub doors: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,7 +55,7 @@ pub(crate) struct GridPlace {
 }
 
 impl GridPlace {
-    /// How many links a message crosses between the two.
+    /// How many links a message crosses between the leaders of two teams.
     pub fn hops_to(self, other: Self) -> usize {
         usize::from(self.row != other.row) + usize::from(self.column != other.column)
     }
@@ -49,23 +65,50 @@ impl Layout {
     /// It adds no node to `endpoints`, so a credential never goes to an address that the caller did not give.
     pub fn new(leaders: &v1::Leaders, endpoints: &[Endpoint]) -> Self {
         let columns = leaders.grid_columns.max(1);
-        let places = (0..).map(|index: u32| GridPlace { row: index / columns, column: index % columns });
-        let nodes = leaders.grid_urls.iter().map(String::as_str).zip(places);
-        let places: HashMap<_, _> = nodes.filter(|(url, _)| !url.is_empty()).collect();
+        let positions: HashMap<_, _> = endpoints.iter().map(Endpoint::url).zip(0..).collect();
+        let position = |url: &String| positions.get(url.as_str()).copied();
+        let (mut teams, mut places) = (Vec::new(), HashMap::new());
+        let (mut sizes, mut rest) = (leaders.team_sizes.iter(), &leaders.grid_urls[..]);
+        while !rest.is_empty() {
+            let members;
+            (members, rest) = rest.split_at(sizes.next().map_or(1, |&it| it as usize).clamp(1, rest.len()));
+            let index = teams.len() as u32;
+            let place = GridPlace { row: index / columns, column: index % columns };
+            // A URL that several nodes give counts for the first.
+            let is_new = |url: &&String| !url.is_empty() && !places.contains_key(url.as_str());
+            let followers = members[1..].iter().filter(is_new).filter_map(position);
+            let mut doors = Vec::from_iter(followers);
+            if doors.is_empty() {
+                doors.extend(members.first().filter(is_new).and_then(position));
+            }
+            doors.sort_unstable();
+            doors.dedup();
+            for url in members.iter().filter(|url| !url.is_empty()) {
+                places.entry(url.as_str()).or_insert(place);
+            }
+            teams.push(Team { place, doors });
+        }
+        let range = |it: &v1::RangeLeader| Range {
+            first_prefix: it.first_prefix,
+            leader: position(&it.url),
+            place: places.get(&*it.url).copied(),
+        };
         Self {
-            ranges: leaders
-                .ranges
-                .iter()
-                .map(|it| (it.first_prefix, places.get(&*it.url).copied()))
-                .collect(),
+            ranges: leaders.ranges.iter().map(range).collect(),
             places: endpoints.iter().map(|it| places.get(it.url()).copied()).collect(),
+            teams,
             nodes: leaders.grid_urls.len(),
             columns: columns as usize,
         }
     }
 
-    pub fn leader_of(&self, prefix: u32) -> Option<GridPlace> {
-        self.ranges[..self.ranges.partition_point(|&(first, _)| first <= prefix)].last()?.1
+    /// Where the team lies that leads this prefix.
+    pub fn home_of(&self, prefix: u32) -> Option<GridPlace> {
+        self.range_of(prefix)?.place
+    }
+
+    fn range_of(&self, prefix: u32) -> Option<&Range> {
+        self.ranges[..self.ranges.partition_point(|it| it.first_prefix <= prefix)].last()
     }
 }
 
@@ -85,9 +128,7 @@ impl Leaders {
 
     /// The leader's position among the endpoints.
     pub fn of_prefix(&self, prefix: u32) -> Option<usize> {
-        let layout = self.layout();
-        let leader = layout.leader_of(prefix)?;
-        layout.places.iter().position(|&place| place == Some(leader))
+        self.layout().range_of(prefix)?.leader
     }
 }
 

@@ -35,8 +35,9 @@ impl Service for OnePayment {
         LEDGER
     }
 
-    fn leaders(&self) -> Vec<(u32, Option<String>)> {
-        vec![(0, Some("http://leader".into()))]
+    fn leaders(&self) -> tollgate_api::Leaders {
+        let ranges = vec![tollgate_api::RangeLeader { first_prefix: 0, url: "http://leader".into() }];
+        tollgate_api::Leaders { ranges, ..Default::default() }
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {

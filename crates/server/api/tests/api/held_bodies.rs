@@ -29,9 +29,9 @@ impl Service for Lapsing {
         }
     }
 
-    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+    fn leaders(&self) -> tollgate_api::Leaders {
         self.has_acted.store(true, SeqCst);
-        Vec::new()
+        Default::default()
     }
 
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {

@@ -1,5 +1,5 @@
-//! Routing: a busy client sends each request to the leader of its home, or to a node that reaches that leader without a
-//! relay.
+//! Routing: a busy client sends each request to a follower in its home's team, or in a team that reaches that one without a
+//! relay. It leaves the teams' leaders to their own work. Where every node leads, each is a team by itself, and takes requests.
 //!
 //! That divides each batch among all the client's links. A packet costs a small node more than a hop saves it, so a
 //! client routes only while every link still gets several requests at a time. See journal/decisions/routing.md.
@@ -12,16 +12,18 @@ use rand::seq::SliceRandom;
 use tollgate_payment::{ClientRequest, slot_of};
 
 use crate::Endpoint;
-use crate::leaders::{GridPlace, Layout, Leaders};
+use crate::leaders::{GridPlace, Layout, Leaders, Team};
 
 /// A client routes once it makes so many calls a second for each link that this takes, and stops at half as many.
 const CALLS_PER_LINK_PER_S: f64 = 1500.0;
 const MEASURE_OVER: Duration = Duration::from_millis(250);
 /// The measured rate falls only with this time constant, so that a stall does not change a client's links.
 const FORGET_OVER_S: f64 = 4.0;
-/// In a cluster of no more nodes than this, a client that routes has a link to each.
-const SMALL_CLUSTER: usize = 9;
-/// What an endpoint's cost is multiplied by, for each number of hops between it and the home's leader.
+/// A client has a link to every [door](Team::doors) if there are no more than this. So few teams use no relays, so their columns mean nothing.
+const FEW: usize = 9;
+/// Up to this many teams with followers link directly, and a client has a link to each.
+const MOST_TEAMS: usize = 24;
+/// What an endpoint's cost is multiplied by, for each number of hops between its team and the home's.
 const HOP_FACTORS: [f64; 3] = [1.0, 4.0, 16.0];
 
 /// Decides whether a client routes, and over which links.
@@ -31,10 +33,15 @@ pub(super) struct Router {
     unrouted: Preference,
     leaders: Option<Arc<Leaders>>,
     /// `None` while the client does not route.
-    layout: Option<Arc<Layout>>,
+    routing: Option<Routing>,
     calls_per_s: f64,
     /// When the rate was last measured, and the calls made by then.
     measured: (Instant, u64),
+}
+
+struct Routing {
+    layout: Arc<Layout>,
+    links: usize,
 }
 
 /// Every endpoint in order of preference, and how many to use at once.
@@ -42,11 +49,11 @@ pub(super) type Preference = (Vec<usize>, usize);
 
 impl Router {
     pub fn new(now: Instant, seat: f64, unrouted: Preference) -> Self {
-        Self { seat, unrouted, leaders: None, layout: None, calls_per_s: 0.0, measured: (now, 0) }
+        Self { seat, unrouted, leaders: None, routing: None, calls_per_s: 0.0, measured: (now, 0) }
     }
 
     pub fn layout(&self) -> Option<&Arc<Layout>> {
-        self.layout.as_ref()
+        Some(&self.routing.as_ref()?.layout)
     }
 
     /// Returns the links to keep, if they have changed. Call it inside a Tokio runtime.
@@ -73,48 +80,75 @@ impl Router {
     }
 
     fn can_fill(&self, links: usize) -> bool {
-        let share = if self.layout.is_some() { 0.5 } else { 1.0 };
-        self.calls_per_s >= share * CALLS_PER_LINK_PER_S * links as f64
+        let has_them = self.routing.as_ref().is_some_and(|it| links <= it.links.max(self.unrouted.1));
+        self.calls_per_s >= if has_them { 0.5 } else { 1.0 } * CALLS_PER_LINK_PER_S * links as f64
     }
 
     fn adopt(&mut self, layout: Option<Arc<Layout>>, endpoints: &[Endpoint]) -> Option<Preference> {
-        let is_of_use = |layout: &Arc<Layout>| self.links_for(layout).is_some_and(|it| self.can_fill(it));
-        let layout = layout.filter(is_of_use);
-        let earlier = std::mem::replace(&mut self.layout, layout);
-        if earlier.as_ref().map(|it| &it.places) == self.layout.as_ref().map(|it| &it.places) {
+        let routing = layout.and_then(|layout| Some(Routing { links: self.links_for(&layout)?, layout }));
+        let earlier = std::mem::replace(&mut self.routing, routing);
+        let [before, after] =
+            [&earlier, &self.routing].map(|it| it.as_ref().map(|it| (it.links, &it.layout.teams)));
+        if before == after {
             return None;
         }
-        let Some(layout) = &self.layout else { return Some(self.unrouted.clone()) };
-        let (mut order, links) = (along_diagonals(layout, endpoints), self.links_for(layout)?);
-        let first = (self.seat * order.len() as f64) as usize % order.len();
-        order.rotate_left(first);
-        order.extend((0..endpoints.len()).filter(|&it| layout.places[it].is_none()));
-        order[links..].shuffle(&mut rand::rng());
-        Some((order, links))
+        let Some(Routing { layout, links }) = &self.routing else { return Some(self.unrouted.clone()) };
+        let mut order = doors_in_turn(&along_diagonals(layout, endpoints), self.seat);
+        order[*links..].shuffle(&mut rand::rng());
+        let mut others = Vec::from_iter((0..endpoints.len()).filter(|it| !order.contains(it)));
+        others.shuffle(&mut rand::rng());
+        order.extend(others);
+        Some((order, *links))
     }
 
-    /// `None` if the cluster knows too few of the endpoints by their URLs.
+    /// The most that the client can fill: a link to each door, to each team, or to each column. `None` also if the cluster
+    /// knows too few of the endpoints by their URLs.
     fn links_for(&self, layout: &Layout) -> Option<usize> {
-        let wanted = if layout.nodes <= SMALL_CLUSTER { layout.nodes } else { layout.columns };
-        let (usual, known) = (self.unrouted.1, layout.places.iter().flatten().count());
-        (known >= usual).then(|| wanted.clamp(usual, known))
+        let (usual, teams) = (self.unrouted.1, layout.teams.len());
+        let doors = layout.teams.iter().map(|it| it.doors.len()).sum();
+        if layout.places.iter().flatten().count() < usual {
+            return None;
+        }
+        let choices = [
+            (teams <= FEW && doors <= FEW).then_some(doors),
+            (teams <= MOST_TEAMS && teams < layout.nodes).then_some(teams),
+            (teams > FEW).then_some(layout.columns),
+        ];
+        choices
+            .into_iter()
+            .flatten()
+            .map(|it| it.max(usual).min(doors))
+            .find(|&it| it > 0 && self.can_fill(it))
     }
 }
 
-/// The endpoints that are in the grid, in an order in which any stretch lies in as many rows and columns as it can.
+/// The teams that have a door, in an order in which any stretch lies in as many rows and columns as it can.
 /// Zones often take turns in the grid, and then fill its diagonals in one direction. So this takes the other.
-fn along_diagonals(layout: &Layout, endpoints: &[Endpoint]) -> Vec<usize> {
-    let rows = layout.nodes.div_ceil(layout.columns) as i64;
+fn along_diagonals<'a>(layout: &'a Layout, endpoints: &[Endpoint]) -> Vec<&'a Team> {
+    let rows = layout.teams.len().div_ceil(layout.columns) as i64;
     let order = |slope: i64| {
-        let mut order = Vec::from_iter((0..endpoints.len()).filter(|&it| layout.places[it].is_some()));
+        let mut order = Vec::from_iter(layout.teams.iter().filter(|it| !it.doors.is_empty()));
         let diagonal = |at: GridPlace| (i64::from(at.row) - slope * i64::from(at.column)).rem_euclid(rows);
-        order.sort_by_key(|&it| layout.places[it].map(|place| (diagonal(place), place.column)));
+        order.sort_by_key(|it| (diagonal(it.place), it.place.column));
         order
     };
-    let changes_of_zone = |order: &Vec<usize>| {
-        order.windows(2).filter(|pair| endpoints[pair[0]].zone() != endpoints[pair[1]].zone()).count()
-    };
+    let zone = |team: &Team| endpoints[team.doors[0]].zone();
+    let changes_of_zone =
+        |order: &Vec<&Team>| order.windows(2).filter(|it| zone(it[0]) != zone(it[1])).count();
     std::cmp::max_by_key(order(-1), order(1), changes_of_zone)
+}
+
+/// Every door once. It goes round the teams, and takes the next door of each in every round. The seat says where it begins.
+fn doors_in_turn(teams: &[&Team], seat: f64) -> Vec<usize> {
+    let steps = teams.len() * teams.iter().map(|it| it.doors.len()).max().unwrap_or(0);
+    let first = (seat * steps as f64) as usize;
+    let door = |step: usize| {
+        let (round, index) = (step / teams.len(), step % teams.len());
+        // Neighbours begin at different doors, so that a client's links lie in several zones.
+        let doors = &teams[index].doors;
+        (step - first < doors.len() * teams.len()).then(|| doors[(round + index) % doors.len()])
+    };
+    (first..first + steps).filter_map(door).collect()
 }
 
 /// An endpoint that can take a request, as the pool sees it.
@@ -139,9 +173,9 @@ impl Division {
 
     /// The cheapest endpoint for the request, given its distance from the home. It is `avoid` only if no other is left.
     pub fn choose(&mut self, request: &ClientRequest<Bytes>, avoid: Option<usize>) -> Option<usize> {
-        let leader = home_prefix(request).and_then(|prefix| self.layout.leader_of(prefix));
+        let home = home_prefix(request).and_then(|prefix| self.layout.home_of(prefix));
         let rank = |it: &Candidate| {
-            let ends = self.layout.places[it.endpoint].zip(leader);
+            let ends = self.layout.places[it.endpoint].zip(home);
             let cost = it.latency_s * it.load * HOP_FACTORS[ends.map_or(2, |(from, to)| from.hops_to(to))];
             // Positive numbers have the order of their bits.
             (Some(it.endpoint) == avoid, it.is_shunned, cost.to_bits())
@@ -176,12 +210,23 @@ mod tests {
 
     /// Node `n` leads the IDs whose first byte is `n`.
     fn cluster(nodes: u32) -> (Vec<Endpoint>, Arc<Layout>) {
-        let grid_urls = Vec::from_iter((0..nodes).map(|n| format!("http://node{n}")));
-        let endpoint = |(url, n): (&String, u32)| Endpoint::new(url).unwrap().in_zone((n % 3).to_string());
-        let endpoints = Vec::from_iter(grid_urls.iter().zip(0..).map(endpoint));
-        let range = |(url, n): (&String, u32)| v1::RangeLeader { first_prefix: n << 24, url: url.clone() };
-        let ranges = grid_urls.iter().zip(0..).map(range).collect();
-        let leaders = v1::Leaders { ranges, grid_urls, grid_columns: (nodes - 1).isqrt() + 1 };
+        teams(nodes, 1, |_| 0)
+    }
+
+    /// Team `n` has the next `size` nodes, and its member `leader(n)` leads the IDs whose first byte is `n`.
+    fn teams(count: u32, size: u32, leader: impl Fn(u32) -> u32) -> (Vec<Endpoint>, Arc<Layout>) {
+        let url = |node| format!("http://node{node}");
+        let member = |team, nth| url(team * size + (leader(team) + nth) % size);
+        let endpoint = |n: u32| Endpoint::new(&url(n)).unwrap().in_zone((n % 3).to_string());
+        let endpoints = Vec::from_iter((0..count * size).map(endpoint));
+        let leaders = v1::Leaders {
+            ranges: (0..count)
+                .map(|n| v1::RangeLeader { first_prefix: n << 24, url: member(n, 0) })
+                .collect(),
+            grid_urls: (0..count * size).map(|n| member(n / size, n % size)).collect(),
+            grid_columns: (count - 1).isqrt() + 1,
+            team_sizes: vec![size; count as usize],
+        };
         let layout = Layout::new(&leaders, &endpoints);
         (endpoints, layout.into())
     }
@@ -223,6 +268,74 @@ mod tests {
             }
             // A short last row leaves gaps in the diagonals.
             assert!(too_far <= 16 * nodes / 500, "{too_far} of {nodes}");
+        }
+    }
+
+    #[test]
+    fn busy_clients_spare_the_leaders_and_spread_over_the_followers_of_the_homes_team_or_column() {
+        for (count, calls_per_s, links, hops) in [
+            (1, 1e5, 2, 0),
+            (3, 1e5, 6, 0),
+            (3, 5e3, 3, 0),
+            (18, 1e5, 18, 0),
+            (20, 1e4, 5, 1),
+            (72, 1e5, 9, 1),
+        ] {
+            let (endpoints, layout) = teams(count, 3, |team| team % 3);
+            let mut clients = vec![0; endpoints.len()];
+            for seat in (0..16).map(|n| f64::from(n) / 16.0) {
+                let mut router = router(3 * count, seat, calls_per_s);
+                let (order, used) = router.adopt(Some(layout.clone()), &endpoints).unwrap();
+                assert_eq!((used, BTreeSet::from_iter(&order).len()), (links, endpoints.len()));
+                order[..links].iter().for_each(|&it| clients[it] += 1);
+                let mut division = division(&layout, &order[..links], |_| 0.05);
+                for home in 0..count as usize {
+                    let chosen = division.choose(&led_by(home), None).unwrap();
+                    assert!(layout.places[chosen].unwrap().hops_to(layout.teams[home].place) <= hops);
+                }
+            }
+            let fair = 16.0 * links as f64 / f64::from(2 * count);
+            for (node, &clients) in clients.iter().enumerate() {
+                let due = if node % 3 == node / 3 % 3 { 0.0 } else { fair };
+                assert!((f64::from(clients) - due).abs() < 1.0, "node {node} of {count} teams has {clients}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_handover_moves_only_the_link_to_that_team() {
+        for seat in [0.0, 0.3, 0.6] {
+            let mut router = router(54, seat, 1e5);
+            let mut links = |leader| {
+                let (endpoints, layout) = teams(18, 3, |team| if team == 0 { leader } else { 0 });
+                router
+                    .adopt(Some(layout), &endpoints)
+                    .map(|(order, links)| BTreeSet::from_iter(order[..links].to_vec()))
+            };
+            let before = links(0).unwrap();
+            assert_eq!(links(0), None);
+            let new_leader = *before.first().unwrap();
+            let after = links(new_leader as u32).unwrap();
+            assert!(before.difference(&after).eq([&new_leader]) && after.first() < Some(&3), "{after:?}");
+        }
+    }
+
+    #[test]
+    fn any_answer_gives_an_order_with_every_endpoint_once() {
+        let (endpoints, _) = cluster(6);
+        for _ in 0..2000 {
+            let some = |most: u32| (0..rand::random_range(0..12)).map(move |_| rand::random_range(0..most));
+            let leaders = v1::Leaders {
+                grid_urls: some(8).map(|n| format!("http://node{n}")).collect(),
+                grid_columns: rand::random_range(0..5),
+                team_sizes: some(5).collect(),
+                ..Default::default()
+            };
+            let layout = Layout::new(&leaders, &endpoints).into();
+            if let Some((mut order, links)) = router(6, rand::random(), 1e5).adopt(Some(layout), &endpoints) {
+                order.sort_unstable();
+                assert!(order == [0, 1, 2, 3, 4, 5] && (1..=6).contains(&links), "{leaders:?}");
+            }
         }
     }
 

@@ -73,7 +73,7 @@ struct StubLedger {
     /// A restore may have lost any ID.
     is_all_a_hole: bool,
     /// The URL of the leader for each first byte of an ID.
-    leaders: Vec<Option<String>>,
+    leaders: tollgate_api::Leaders,
 }
 
 impl StubLedger {
@@ -173,12 +173,8 @@ impl Service for StubNode {
         ledger()
     }
 
-    fn leaders(&self) -> Vec<(u32, Option<String>)> {
-        (0..).step_by(1 << 24).zip(self.grid().1).collect()
-    }
-
-    fn grid(&self) -> (usize, Vec<Option<String>>) {
-        (2, self.ledger_state.lock().leaders.clone())
+    fn leaders(&self) -> tollgate_api::Leaders {
+        self.ledger_state.lock().leaders.clone()
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {

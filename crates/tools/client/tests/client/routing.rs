@@ -1,8 +1,9 @@
-//! A busy client sends each request to the leader of its home, and depends on no leader.
+//! A busy client sends each request to its home's team, and depends on no node.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use tollgate_api::{Leaders, RangeLeader};
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose, USUAL_LINKS};
 
 use super::*;
@@ -15,15 +16,27 @@ struct LedBy(usize);
 
 impl Purpose for LedBy {}
 
-/// Returns the share of a burst that was answered by the leaders.
-async fn burst(dispatcher: &mut Dispatcher<LedBy>) -> f64 {
+/// The nth team leads the IDs whose first byte is n. A team is a list of endpoints, with its leader first.
+fn leaders(endpoints: &[Endpoint], teams: &[&[usize]]) -> Leaders {
+    let url = |&position: &usize| endpoints[position].url().to_owned();
+    let range = |(n, team): (u32, &&[usize])| RangeLeader { first_prefix: n << 24, url: url(&team[0]) };
+    Leaders {
+        ranges: (0..).zip(teams).map(range).collect(),
+        grid_urls: teams.concat().iter().map(url).collect(),
+        grid_columns: 2,
+        team_sizes: teams.iter().map(|it| it.len() as u32).collect(),
+    }
+}
+
+/// Returns the share of a burst that was answered where it should be: at the endpoint that `doors` gives for its team.
+async fn burst(dispatcher: &mut Dispatcher<LedBy>, doors: &'static [usize]) -> f64 {
     let at_leaders = Arc::new(Mutex::new(0));
     let count = at_leaders.clone();
     dispatcher.observe(move |tries| {
         let finals = tries.iter().filter(|it| it.response.is_some_and(|it| it.retry().is_none()));
-        *count.lock() += finals.filter(|it| it.endpoint == it.purpose.0).count();
+        *count.lock() += finals.filter(|it| it.endpoint == doors[it.purpose.0]).count();
     });
-    for leader in (0..NODES).cycle().take(BURST) {
+    for leader in (0..doors.len()).cycle().take(BURST) {
         dispatcher.ask(LedBy(leader), ClientRequest::Status(PaymentId([leader as u8; 32])));
     }
     while dispatcher.open() > 0 {
@@ -43,15 +56,32 @@ async fn a_busy_client_finds_the_leaders_and_does_without_one_that_refuses() {
     while endpoints.len() < NODES {
         endpoints.push(cluster.healthy().await);
     }
-    cluster.0.lock().leaders = endpoints.iter().map(|it| Some(it.url().into())).collect();
+    cluster.0.lock().leaders =
+        Leaders { team_sizes: Vec::new(), ..leaders(&endpoints, &[&[0], &[1], &[2], &[3]]) };
 
     let policy = Policy::balanced(&endpoints, USUAL_LINKS);
     let (mut dispatcher, began) = (Dispatcher::new(endpoints, policy, 10 * PATIENCE), Instant::now());
-    while burst(&mut dispatcher).await < 0.9 {
+    while burst(&mut dispatcher, &[0, 1, 2, 3]).await < 0.9 {
         assert!(began.elapsed() < Duration::from_secs(60));
     }
     is_closed.store(true, Relaxed);
-    assert!(burst(&mut dispatcher).await <= 0.75);
+    assert!(burst(&mut dispatcher, &[0, 1, 2, 3]).await <= 0.75);
+}
+
+#[tokio::test]
+async fn a_busy_client_keeps_to_the_followers_through_a_handover() {
+    let (cluster, mut endpoints) = (StubCluster::default(), Vec::new());
+    while endpoints.len() < NODES {
+        endpoints.push(cluster.healthy().await);
+    }
+    let policy = Policy::balanced(&endpoints, USUAL_LINKS);
+    let (mut dispatcher, began) = (Dispatcher::new(endpoints.clone(), policy, 10 * PATIENCE), Instant::now());
+    for (first_team, doors) in [([0, 1], &[1, 3]), ([1, 0], &[0, 3])] {
+        cluster.0.lock().leaders = leaders(&endpoints, &[&first_team, &[2, 3]]);
+        while burst(&mut dispatcher, doors).await < 0.9 {
+            assert!(began.elapsed() < Duration::from_secs(60));
+        }
+    }
 }
 
 #[test]
