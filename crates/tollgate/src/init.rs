@@ -1,13 +1,11 @@
 //! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Archive, ArchiveLimits};
-use tollgate_directory::{Genesis, machine_of};
 use tollgate_payment::{Address, Appointment, Issuer, Ledger, LedgerId, PublicKey, Rotation, SecretKey};
 use tollgate_pki::write_private;
 use toml::Table;
@@ -15,7 +13,7 @@ use toml::Table;
 use crate::block_on;
 use crate::folders::write_text;
 use crate::founders::ADMIN;
-use crate::new_cluster::{ClusterArgs, NewCluster};
+use crate::new_cluster::{ClusterArgs, NewCluster, is_on_one_machine};
 
 /// Holds the ledger's ID until `init` has succeeded. A store that has the ID keeps it for good, so a repeat needs the same.
 const UNFINISHED: &str = ".unfinished-init";
@@ -126,13 +124,6 @@ pub fn run(args: Args) -> Result<()> {
         })?;
     }
     Ok(())
-}
-
-/// Such a cluster is for trying things out.
-fn is_on_one_machine(genesis: &Genesis) -> bool {
-    let nodes = genesis.nodes.iter().map(|it| &it.profile.peer_address);
-    let witnesses = genesis.witnesses.all.iter().map(|it| &it.profile.peer_address);
-    BTreeSet::from_iter(nodes.chain(witnesses).map(|it| machine_of(it))).len() == 1
 }
 
 /// A rotation that holds from the ledger's beginning, and changes only the recovery owner.

@@ -1,12 +1,13 @@
 //! A cluster that `init` or a restore is about to found: how the operator describes it, and its folders and secrets.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use shlex::try_quote;
 use tollgate_admin::Scope;
-use tollgate_directory::{Credential, Genesis, Settings, TagKey};
+use tollgate_directory::{Credential, Genesis, Settings, TagKey, machine_of};
 use tollgate_node::config::{NodeConfig, merge, parse_setting};
 use tollgate_node::{ArchiveLocation, new_token};
 use tollgate_payment::Ledger;
@@ -35,7 +36,7 @@ pub struct ClusterArgs {
     #[arg(long, value_name = "DIR", default_value = "tollgate-cluster")]
     pub out: PathBuf,
     /// Where every accepted payment is kept: s3://BUCKET/PREFIX, or a directory that all nodes share. Credentials
-    /// come from the AWS_* variables, here and on each node [default: `archive` in --out, for one machine]
+    /// come from the AWS_* variables, here and on each node [default, only if all is on one machine: `archive` in --out]
     #[arg(long, value_name = "URL|DIR")]
     archive: Option<String>,
     /// A second store, which gets every file too, so that the loss of one store loses nothing. It may be repeated
@@ -63,6 +64,9 @@ struct ClusterPlan {
     cluster: Settings,
     nodes: Vec<Table>,
     witnesses: Vec<Table>,
+    /// Whether nobody has named a store, so that the archive is a folder on this machine.
+    #[serde(skip)]
+    has_local_archive: bool,
     #[serde(flatten)]
     shared: Table,
 }
@@ -87,6 +91,12 @@ impl NewCluster {
         let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
         let (tag_key, replicas) = (TagKey(rand::random()), plan.replicas.unwrap_or(3));
         let genesis = founders.lay_out(ledger, tag_key, replicas, credentials.collect(), plan.cluster)?;
+        ensure!(
+            !plan.has_local_archive || is_on_one_machine(&genesis),
+            "the nodes and witnesses are on several machines, so name stores that all of them reach: give \
+             --archive s3://BUCKET/PREFIX --archive-mirror s3://OTHER/PREFIX, or `archive` and `archive_mirrors` in \
+             cluster.toml. A directory will do if every machine mounts it"
+        );
         let config = NodeConfig::from_table(plan.shared.clone())?;
         ensure!(
             config.archive.is_none() || !discards_payments,
@@ -194,7 +204,8 @@ impl ClusterPlan {
         if !shared.contains_key(ARCHIVE) {
             usual.into_iter().flatten().for_each(|(key, value)| _ = shared.entry(key).or_insert(value));
         }
-        if !shared.contains_key(ARCHIVE) && needs_archive {
+        self.has_local_archive = !shared.contains_key(ARCHIVE) && needs_archive;
+        if self.has_local_archive {
             let beside_nodes = |name| args.out.join(name).display().to_string();
             shared.insert(ARCHIVE.into(), beside_nodes(ARCHIVE).into());
             if shared.get(IS_REPLICATED) != Some(&true.into()) {
@@ -217,6 +228,13 @@ impl ClusterPlan {
         }
         Ok(())
     }
+}
+
+/// Such a cluster is for trying things out.
+pub fn is_on_one_machine(genesis: &Genesis) -> bool {
+    let nodes = genesis.nodes.iter().map(|it| &it.profile.peer_address);
+    let witnesses = genesis.witnesses.all.iter().map(|it| &it.profile.peer_address);
+    BTreeSet::from_iter(nodes.chain(witnesses).map(|it| machine_of(it))).len() == 1
 }
 
 pub fn parse_node(flag: &str) -> Table {

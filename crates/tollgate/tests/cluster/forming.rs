@@ -5,7 +5,9 @@ use std::process::Stdio;
 
 use tollgate_node::DataDir;
 
-use crate::setting_up::{WITNESSES, fails, on_one_host, some_port, start_witnesses, succeeds, tollgate};
+use crate::setting_up::{
+    STORES, WITNESSES, fails, on_one_host, some_port, start_witnesses, succeeds, tollgate,
+};
 use crate::support::eventually;
 
 const NODES: &str = "init --node a/east --node b/west --node c/north";
@@ -36,7 +38,7 @@ fn the_advice_of_a_refusal_forms_a_cluster_in_which_every_group_has_a_roster() {
     // As an editor on Windows saves it.
     let advice = format!("\u{feff}{}", refusal.split_once("\n\n").unwrap().1.replace('\n', "\r\n"));
     fs::write(dir.path().join("cluster.toml"), advice).unwrap();
-    assert!(succeeds(dir.path(), &format!("{NODES} --from cluster.toml")).contains("3 witnesses"));
+    assert!(succeeds(dir.path(), &format!("{NODES} {STORES} --from cluster.toml")).contains("3 witnesses"));
 
     let out = dir.path().join("tollgate-cluster");
     let saved = DataDir(out.join("a/data")).load().unwrap().unwrap();
@@ -103,13 +105,31 @@ fn an_init_that_fails_at_the_mirror_leaves_no_ledger_in_the_archive() {
 #[test]
 fn an_init_that_fails_after_creating_the_archive_can_be_repeated_but_once() {
     let dir = tempfile::tempdir().unwrap();
-    let init = format!("{NODES} {TRIO}");
+    let init = format!("{NODES} {TRIO} {STORES}");
     let obstacle = dir.path().join("tollgate-cluster/a");
     fs::create_dir(dir.path().join("tollgate-cluster")).unwrap();
     fs::write(&obstacle, "in the way").unwrap();
     fails(dir.path(), &init, "tollgate-cluster/a");
-    assert!(dir.path().join("tollgate-cluster/archive/archive.json").exists());
+    assert!(dir.path().join("archive/archive.json").exists());
     fs::remove_file(obstacle).unwrap();
     succeeds(dir.path(), &init);
     fails(dir.path(), &init, "already holds a cluster");
+}
+
+#[test]
+fn folders_on_this_machine_are_the_stores_only_of_a_cluster_that_is_all_on_one() {
+    let dir = tempfile::tempdir().unwrap();
+    for args in [
+        format!("{NODES} {TRIO}"),
+        format!("{NODES} {TRIO} --archive-is-replicated"),
+        format!("{NODES} {TRIO} --archive-mirror second"),
+        format!("init --node a --replicas 1 {WITNESSES}"),
+    ] {
+        fails(dir.path(), &args, "give --archive s3://");
+    }
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+
+    let loopback = "--node a=127.0.0.1 --witness x=127.0.0.2 --witness y=127.0.0.3 --witness z=127.0.0.4";
+    succeeds(dir.path(), &format!("init --replicas 1 {loopback}"));
+    assert!(dir.path().join("tollgate-cluster/archive-mirror/archive.json").exists());
 }

@@ -16,6 +16,8 @@ const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
 
 /// For `init`, with nodes that have no zone.
 pub const WITNESSES: &str = "--witness x --witness y --witness z";
+/// For `init`, with several machines.
+pub const STORES: &str = "--archive archive --archive-mirror mirror";
 
 pub fn tollgate(dir: &Path, args: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -94,7 +96,7 @@ fn a_bad_plan_is_named_and_writes_nothing() {
     }
     assert!(!dir.path().join("tollgate-cluster").exists());
 
-    let init = format!("init --node a --replicas 1 {WITNESSES}");
+    let init = format!("init --node a --replicas 1 {WITNESSES} {STORES}");
     succeeds(dir.path(), &init);
     fails(dir.path(), &init, "already holds a cluster");
 }
