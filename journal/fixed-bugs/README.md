@@ -2,6 +2,7 @@
 
 - [With one replica, a muster asked nobody](a-muster-of-nobody.md)
 - [A plan took itself for another restore](a-plan-was-its-own-rival.md)
+- [A client could delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)
 - [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
 - [`witness abandon` timed out beside a silent store and a silent node](abandoning-times-out.md)

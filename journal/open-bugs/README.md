@@ -1,6 +1,5 @@
 # Open bugs
 
-- [A client can delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [An abandonment needs further steps](abandoning-needs-more-steps.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)

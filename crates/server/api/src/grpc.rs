@@ -229,7 +229,12 @@ impl Tollgate for Grpc {
     async fn reserve(&self, request: Request<v1::ReserveRequest>) -> GrpcResult<v1::Reservation> {
         let v1::ReserveRequest { key, value } = request.get_ref();
         let value = value[..].try_into().map_err(|_| Status::invalid_argument("a value is 32 bytes"))?;
-        or_retry(self.service.reserve(self.payer(&request)?, payment_id(key)?, value).await)
+        let caller = self.payer(&request)?;
+        // Some keys are no secret, so they are only for tokens that could keep others waiting anyway.
+        if self.service.has_rate_limit(caller) {
+            return Err(Status::permission_denied("a reservation needs a credential that has no rate limit"));
+        }
+        or_retry(self.service.reserve(caller, payment_id(key)?, value).await)
     }
 
     async fn get_access(&self, request: Request<v1::AccessRequest>) -> GrpcResult<v1::Access> {

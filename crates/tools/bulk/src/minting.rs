@@ -111,6 +111,14 @@ impl Minter {
         })
     }
 
+    /// Fails unless the token may reserve turns. An import would otherwise learn that only after reading the whole feed.
+    pub(crate) async fn check_token(&self) -> Result<()> {
+        let long_expired = PaymentId([0; 32]);
+        self.client.reserve(long_expired, [0; 32]).await.map(drop).context(
+            "an import needs a token from `tollgate credential issue NAME --scope pay,feed --no-rate-limit`, and every shard",
+        )
+    }
+
     async fn sign_and_submit(
         &mut self,
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
@@ -220,7 +228,8 @@ impl MintService for Minter {
         let key = match self.issuer.keys.iter().find(|key| key.public() == self.issuer.owner()) {
             // Only the issuer can know this, so no other client can take the turn.
             Some(key) => Sha256::digest(key.sign(&self.ledger.id, &turn)),
-            // Imports that have different keys of one policy must agree on it, and share no secret.
+            // Imports that have different keys of one policy must agree on it, and share no secret. No token with a
+            // rate limit can reserve it.
             None => Sha256::digest([&self.issuer.policy.encode()[..], &turn].concat()),
         };
         let key = PaymentId(key.into());

@@ -227,7 +227,7 @@ impl Client {
     }
 
     /// Gives the key this value unless it has one, and returns the first, or `None` once the key has expired. Like a
-    /// payment's ID, a key ends in its expiry. Any client that knows it can reserve it.
+    /// payment's ID, a key ends in its expiry. Any client that knows it and has no rate limit can reserve it.
     pub async fn reserve(&self, key: PaymentId, value: [u8; 32]) -> Result<Option<[u8; 32]>, Error> {
         self.persist(|at| async move { Ok(self.connection(at).await?.reserve(key, value).await?) }).await
     }

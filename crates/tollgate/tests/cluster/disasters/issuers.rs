@@ -181,17 +181,21 @@ async fn a_client_that_knows_the_policy_cannot_take_an_import_s_turn() {
     use std::io::{BufRead, BufReader};
 
     use sha2::{Digest, Sha256};
+    use tollgate_client::{Client, Error};
     use tollgate_payment::{Expiry, PaymentId};
 
-    let cluster = TestCluster::start_as(spec(1)).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..spec(1) }).await;
     let (issuer, flags) = committee(cluster.local.dir(), [1, 2]);
     let handover = rotation(cluster.ledger, 1, &(&cluster.issuer).into(), &issuer);
     eventually("the rotation", async || cluster.admin(0).rotate(&handover).await.ok()).await;
     let turn = Sha256::digest([&b"tollgate/import/turn"[..], &[0; 8], b"OPENING"].concat());
     let turn = PaymentId(Sha256::digest([&issuer.policy.encode()[..], &turn].concat()).into());
     let rung = UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 / 300;
+    let limited = cluster.local.client_token().unwrap();
+    let stranger = Client::new([cluster.endpoints[0].clone().with_token(&limited).unwrap()]).unwrap();
+    let mut answers = Vec::new();
     for rung in rung..rung + 4 {
-        cluster.via(0).reserve(turn.with_expiry(Expiry(300 * rung)), [1; 32]).await.unwrap();
+        answers.push(stranger.reserve(turn.with_expiry(Expiry(300 * rung)), [1; 32]).await);
     }
 
     fs::write(
@@ -201,11 +205,15 @@ async fn a_client_that_knows_the_policy_cannot_take_an_import_s_turn() {
     .unwrap();
     let mut import = cluster.local.command();
     import.current_dir(cluster.local.dir()).args(["import", "rows.csv", "--set", "opening"]).args(flags);
-    let mut import = import.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut running = import.stderr(std::process::Stdio::piped()).spawn().unwrap();
     let waits =
-        BufReader::new(import.stderr.take().unwrap()).lines().any(|it| it.unwrap().contains("Another file"));
-    import.kill().and_then(|()| import.wait()).unwrap();
-    tollgate_known_bug::known_bug("a-stranger-delays-an-import", "waits for a stranger", || {
-        assert!(!waits, "the import waits for a stranger")
-    });
+        BufReader::new(running.stderr.take().unwrap()).lines().any(|it| it.unwrap().contains("Another file"));
+    if waits {
+        running.kill().unwrap();
+    }
+    assert!(running.wait().unwrap().success(), "the import waits for a stranger: {waits}");
+    assert!(answers.iter().all(|it| matches!(it, Err(Error::Denied(_)))), "{answers:?}");
+
+    let refusal = import.env("TOLLGATE_TOKEN", limited).output().unwrap();
+    assert_says(String::from_utf8(refusal.stderr).unwrap(), "--no-rate-limit");
 }

@@ -37,7 +37,7 @@ const NEEDS_A_SET: &str = "nothing was imported, because these coins need a name
 /// repeated: at any later time, from any machine, even while the first is running. Identical rows of one file are
 /// different coins. A file in which a minted row has been changed or removed is refused.
 ///
-/// It finds its earlier mints by reading the whole feed, so its credential needs the scopes `pay` and `feed`.
+/// It finds its earlier mints by reading the whole feed, so its credential needs the scopes `pay` and `feed`, and no rate limit.
 #[derive(clap::Args)]
 pub struct Args {
     /// A CSV file with a row for each coin: the owner's address or public key, and the amount. With a header that names
@@ -127,6 +127,7 @@ impl Args {
 
         let progress = bar("Importing", coins);
         let mut minter = Minter::connect(&self.connect.endpoints()?, ledger, issuer, &progress).await?;
+        minter.check_token().await.context(NOTHING_IMPORTED)?;
         let is_first_check = Cell::new(true);
         let approve = |rows: &ImportRows| {
             // The last row of a file that is still being written may have lost some digits of its amount.
