@@ -159,6 +159,7 @@
 - [One timetable for a large, busy grid](timetable.md)
 - [Making a slow payment explain itself](traces.md)
 - [Two starts of one node](twins.md)
+- [Raising the format with no command](unattended-raise.md)
 - [The upgrade from 657d967a, and one format number](upgrade.md)
 - [A shard that waits for a snapshot gets it at full speed](urgent-snapshots.md)
 - [Signature arithmetic of our own](vector-signatures.md)

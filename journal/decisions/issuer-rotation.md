@@ -45,7 +45,7 @@ The founding issuer is its own, which leaves every stored ledger as it is. The p
 
 Nobody mints between the two passes, and an outage of one store prolongs that. Stopping the thief comes first, and does not wait for the archive. Each of the three steps waits for the directory's next view. Passing that on directly might save most of the two seconds, which is not worth a second path.
 
-An import takes its turn under a key that only a single issuer can work out. Holders of different keys of a policy share no secret, so theirs follows from the policy. A client that has seen the policy and guesses the set's name can thus delay an import, but not make it mint twice.
+An import takes its turn under a key that only a single issuer can work out. Holders of different keys of a policy share no secret, so theirs follows from the policy. A client that has seen the policy and guesses the set's name could thus delay an import, [until reservations were kept for tokens without a rate limit](../fixed-bugs/a-stranger-delays-an-import.md).
 
 ## Checking the scenario
 

@@ -8,7 +8,7 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RollCall, ShardStatus, TrafficStatus,
+    Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RaiseSchedule, RollCall, ShardStatus, TrafficStatus,
     WitnessLifecycle, WitnessStatus,
 };
 use tollgate_client::ConnectArgs;
@@ -57,9 +57,12 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Every replica has caught up. One zone may be restarted.");
         return Ok(());
     }
-    let from_directory = async { anyhow::Ok(connect(&args.connect).await?.status().await) };
-    let status = tokio::select! {
-        status = from_directory => status?,
+    let from_directory = async {
+        let admin = connect(&args.connect).await?;
+        anyhow::Ok((admin.status().await, admin))
+    };
+    let (status, admin) = tokio::select! {
+        answer = from_directory => answer?,
         Some(stall) = find_stall(&args) => return show_without_directory(&args, stall),
     };
     let status = match status {
@@ -70,10 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
         }
         status => status?,
     };
+    // A node of an older build has no schedule.
+    let raise = admin.raise_schedule().await.ok();
     if args.json {
-        return print_json(&status);
+        return print_json(&FullStatus { status, raise });
     }
-    print_summary(&status);
+    print_summary(&status, raise);
     println!();
     let header =
         ["NODE", "ID", "ZONE", "ROLE", "STATE", "REPLICAS", "LEADS", "COINS", "LOAD", "MEMORY", "API"];
@@ -98,6 +103,13 @@ pub async fn run(args: Args) -> Result<()> {
     }
     print_alarms(&status.alarms);
     Ok(())
+}
+
+#[derive(Serialize)]
+struct FullStatus {
+    #[serde(flatten)]
+    status: ClusterStatus,
+    raise: Option<RaiseSchedule>,
 }
 
 /// What the endpoints report while the directory does not answer.
@@ -181,7 +193,7 @@ fn print_alarms(alarms: &[Alarm]) {
     }
 }
 
-fn print_summary(status: &ClusterStatus) {
+fn print_summary(status: &ClusterStatus, raise: Option<RaiseSchedule>) {
     let up = status.nodes.iter().filter(|node| node.up).count();
     let led = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let coins: u64 = status.shards.iter().map(|shard| shard.coins).sum();
@@ -194,7 +206,9 @@ fn print_summary(status: &ClusterStatus) {
     }
     println!("build    {}", builds(status));
     match status.format {
-        ClusterFormat { in_use, required } if in_use == required => println!("format   {in_use}"),
+        ClusterFormat { in_use, required } if in_use == required => {
+            println!("format   {in_use}{}", raise.map(explain_raise).unwrap_or_default())
+        }
         ClusterFormat { in_use, required } => {
             println!("format   {in_use}; run `tollgate upgrade` to finish the raise to {required}")
         }
@@ -213,6 +227,19 @@ fn print_summary(status: &ClusterStatus) {
     println!("payments {accepted}/s accepted, {rejected}/s rejected, {deferred}/s told to retry{p99}");
     let work = if status.settled { "settled".into() } else { format!("{} moves to go", status.moves_left) };
     println!("balance  the busiest node has {:.2} times the mean load; {work}", status.balance);
+}
+
+fn explain_raise(schedule: RaiseSchedule) -> String {
+    match schedule {
+        RaiseSchedule::NothingNewer => String::new(),
+        RaiseSchedule::Held => "; held until `tollgate upgrade --release`".into(),
+        RaiseSchedule::Waiting { reasons } => format!("; no raise is due, since {}", reasons.join("; ")),
+        RaiseSchedule::Due { in_s: 0 } => "; the raise is due now".into(),
+        RaiseSchedule::Due { in_s } => format!(
+            "; the raise is due in {}, and then the older build cannot be put back. `tollgate upgrade --hold` stops it",
+            humantime::format_duration(Duration::from_secs(in_s))
+        ),
+    }
 }
 
 /// During a rolling upgrade it names who runs each.

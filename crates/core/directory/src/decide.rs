@@ -71,6 +71,12 @@ pub(crate) fn command(
         }
         DirectoryCommand::Status => Vec::new(),
         DirectoryCommand::Rotate(step) => vec![Fact::Rotations(view.rotations.clone().after(step)?)],
+        // The sender may not have heard of the hold. It learns from its view that nothing was raised.
+        DirectoryCommand::RaiseFormat(step)
+            if view.holds_format() && step.required > view.format.as_opened().required =>
+        {
+            Vec::new()
+        }
         DirectoryCommand::RaiseFormat(step) => vec![Fact::Format(view.format.merge(*step))],
         DirectoryCommand::ByAdmin { .. } => {
             return self::command(command.authorize(view)?, asked_at, state, cluster);

@@ -92,6 +92,10 @@ impl Credential {
     /// About 1,800 payments of one input and two outputs, or one payment with the most outputs.
     pub const DEFAULT_RATE_LIMIT: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
 
+    /// The name of the record that holds the format back. A hold must be stored in the older format, and outlast a return to the
+    /// older build. Format 26 has no field for it, so it is a credential that allows nothing, under a name that no other can have.
+    pub const FORMAT_HOLD: &str = "(format hold)";
+
     /// A credential that never expires, and has the default rate limit.
     pub fn new(name: impl Into<String>, scopes: impl Into<BTreeSet<Scope>>, token: &str) -> Self {
         let scopes = scopes.into();

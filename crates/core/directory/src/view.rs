@@ -125,6 +125,11 @@ impl View {
         self.credentials.iter().filter(|credential| !self.revoked.contains(&credential.token_sha256))
     }
 
+    /// Whether an operator has forbidden the format to be raised.
+    pub fn holds_format(&self) -> bool {
+        self.valid_credentials().any(|credential| credential.name == Credential::FORMAT_HOLD)
+    }
+
     pub fn credential(&self, name: &str) -> Option<&Credential> {
         self.credentials.iter().find(|credential| credential.name == name)
     }

@@ -184,6 +184,23 @@ pub struct FormatRaise {
     pub to: u16,
 }
 
+/// When the cluster will raise its format by itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum RaiseSchedule {
+    /// The build of the node that was asked has no newer format.
+    NothingNewer,
+    Held,
+    /// Some processes have an older build, or do not answer.
+    Waiting {
+        reasons: Vec<String>,
+    },
+    /// In so many seconds, unless a process restarts meanwhile.
+    Due {
+        in_s: u64,
+    },
+}
+
 /// See [`tollgate_directory::DirectoryCommand::AddWitness`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

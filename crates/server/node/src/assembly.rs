@@ -170,6 +170,7 @@ impl<'a> Parts<'a> {
 
         let raised = watch::Sender::default();
         let handler = Arc::new(PeerHandler {
+            started: Instant::now(),
             raised: raised.subscribe(),
             lanes: lanes.clone(),
             archive,
@@ -378,6 +379,8 @@ impl<'a> Parts<'a> {
             index_url: self.config.index_url.clone(),
             sound_replicas_call: PeerCall::SoundReplicas.encode(),
             roll_call: PeerCall::RollCall.encode(),
+            uptime_call: PeerCall::Uptime.encode(),
+            raise_after: self.config.raise_format_after(),
             gauges: Gauges {
                 started: self.started,
                 memory_limit_bytes: Box::new(move || memory.bytes()),
@@ -406,8 +409,9 @@ impl<'a> Parts<'a> {
             feed: self.feed.clone(),
             lanes: self.lanes.clone(),
         };
-        let server =
-            ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator()?)));
+        let operator = Arc::new(self.operator()?);
+        tokio::spawn(tollgate_operator::raise_when_due(operator.clone()));
+        let server = ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(operator));
         let server = server.changing_limits(limits::of_clients(self.config));
         Ok(if self.config.secure { server.tls(self.identity.api_server_config()) } else { server })
     }

@@ -22,6 +22,8 @@ pub enum PeerCall {
     RemovedNames,
     /// Since format 26.
     SpoolFront(u32),
+    /// Asked only of nodes that offer format 27.
+    Uptime,
 }
 
 impl PeerCall {

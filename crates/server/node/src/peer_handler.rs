@@ -1,6 +1,6 @@
 //! The node, as the mesh sees it: passes messages to the lanes, and calls to the parts that answer them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tollgate_archiver::NodeArchive;
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_mesh::{Handler, MeshMessage};
-use tollgate_operator::{RaisedAlarms, own_report, sound_replicas};
+use tollgate_operator::{RaisedAlarms, Uptime, own_report, sound_replicas};
 
 use crate::peer_views::{self, PeerViews};
 use crate::{catching_up::Progress, join, lanes::Lanes, peer_call::PeerCall};
@@ -21,6 +21,7 @@ pub struct PeerHandler {
     pub progress: Arc<Progress>,
     pub peer_views: Arc<PeerViews>,
     pub raised: watch::Receiver<RaisedAlarms>,
+    pub started: Instant,
 }
 
 impl Handler for PeerHandler {
@@ -47,6 +48,7 @@ impl Handler for PeerHandler {
                     let (Progress { id, name, .. }, view) = (&*self.progress, self.peer_views.view.current());
                     encode(own_report(*id, name, &view, &self.lanes, &self.raised).await)
                 }
+                Ok(PeerCall::Uptime) => encode(Uptime::of(self.peer_views.id, self.started)),
                 Err(_) => Vec::new(),
             }
         })

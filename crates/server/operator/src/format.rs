@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_admin_api::{FormatRaise, RollCall};
 use tollgate_api::ApiError;
-use tollgate_topology::ClusterFormat;
+use tollgate_topology::{ClusterFormat, Formats};
 
 use crate::{operator::Operator, roll_call};
 
@@ -33,6 +33,11 @@ pub async fn raise<F: Future<Output = Result<(), ApiError>>>(
         if format.in_use > from || (ready == 0 && !has_begun && called.is_complete()) {
             return Ok(FormatRaise { from, to: format.in_use });
         }
+        if !has_begun && node.view.borrow().holds_format() {
+            let message =
+                format!("the format stays {from}, since it is held. Run `tollgate upgrade --release` first");
+            return Err(ApiError::new(StatusCode::CONFLICT, "refused", message));
+        }
         let (step, is_late) = (format.next(), Instant::now() >= deadline);
         if unready.is_empty() && !is_late {
             take_step(step).await?;
@@ -55,10 +60,15 @@ pub async fn raise<F: Future<Output = Result<(), ApiError>>>(
 
 /// How many processes allow the next step, and why each of the others does not.
 fn readiness(called: &RollCall) -> (usize, Vec<String>) {
+    let reasons = lacking(called, |formats| called.format.is_ready(formats));
+    (called.offers().count() - reasons.len(), reasons)
+}
+
+/// Names each process that is silent, or whose formats do not suffice.
+pub fn lacking(called: &RollCall, suffice: impl Fn(Formats) -> bool) -> Vec<String> {
     let reasons = called.offers().filter_map(|(name, formats)| match formats {
-        Some(formats) => (!called.format.is_ready(formats)).then(|| format!("{name} offers {formats}")),
+        Some(formats) => (!suffice(formats)).then(|| format!("{name} offers {formats}")),
         None => Some(format!("{name} does not answer")),
     });
-    let reasons = Vec::from_iter(reasons);
-    (called.offers().count() - reasons.len(), reasons)
+    reasons.collect()
 }

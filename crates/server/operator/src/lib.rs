@@ -18,6 +18,7 @@ mod restartable;
 mod roll_call;
 mod routes;
 mod traces;
+mod unattended_raise;
 mod witnesses;
 
 pub use alarms::{RaisedAlarms, names, replica_alarms};
@@ -28,4 +29,5 @@ pub use restartable::{CLOSE_BEHIND, sound_replicas};
 pub use roll_call::own_report;
 pub use routes::{router, routes};
 pub use traces::{RecentSpans, start_export};
+pub use unattended_raise::{Uptime, raise_when_due};
 pub use witnesses::WitnessProbe;

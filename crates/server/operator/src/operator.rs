@@ -50,6 +50,10 @@ pub struct Operator {
     pub sound_replicas_call: Vec<u8>,
     /// The same for its [`crate::own_report`].
     pub roll_call: Vec<u8>,
+    /// The same for its [`crate::Uptime`].
+    pub uptime_call: Vec<u8>,
+    /// For how long every process must have run a newer build before the format is raised with no command.
+    pub raise_after: Duration,
     pub gauges: Gauges,
 }
 

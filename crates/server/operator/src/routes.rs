@@ -11,7 +11,7 @@ use axum::{Extension, Json, Router, response::IntoResponse};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
     AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, FormatRaise, Issued, Issuers, LostNodes,
-    NodeStats, PROOF_HEADER, Removed, RollCall, Statement, WitnessList,
+    NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Statement, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -47,12 +47,14 @@ pub fn router(node: Arc<Operator>) -> Router {
 pub fn routes() -> Router<Arc<Operator>> {
     let leased = from_fn(guards::if_leased);
     let for_viewers = coalesce::route("/v1/admin/roll-call", get(take_roll_call))
+        .merge(coalesce::route("/v1/admin/upgrade/schedule", get(raise_schedule)))
         .route("/v1/admin/status", get(status))
         .route("/v1/node/alarms", get(alarms))
         .route("/console/chart", crate::chart::route());
     let for_admins = Router::new()
         .route("/v1/admin/challenge", get(challenge))
         .route("/v1/admin/upgrade", post(raise_format))
+        .route("/v1/admin/upgrade/hold", put(hold_format).delete(release_format))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/issuers", get(list_issuers).post(rotate))
         .route("/v1/admin/settings", put(configure))
@@ -161,6 +163,33 @@ async fn take_roll_call(node: ThisNode) -> Json<RollCall> {
 async fn raise_format(node: ThisNode, headers: HeaderMap) -> Result<Json<FormatRaise>> {
     let take_step = |step| order(&node, &headers, DirectoryCommand::RaiseFormat(step)).map_ok(drop);
     crate::format::raise(&node, take_step).await.map(Json)
+}
+
+async fn raise_schedule(node: ThisNode) -> Json<RaiseSchedule> {
+    Json(crate::unattended_raise::schedule(&node).await)
+}
+
+async fn hold_format(node: ThisNode, headers: HeaderMap) -> Result {
+    let token = new_dated_token(&node.view.borrow());
+    let hold = Credential { rate_limit: None, ..Credential::new(Credential::FORMAT_HOLD, [], &token) };
+    match give(&node, &headers, DirectoryCommand::Issue(hold)).await {
+        Ok(_) | Err(CommandError::NameTaken(_)) => {}
+        Err(refusal) => return Err(refused(refusal)),
+    }
+    // The name may be taken by a hold whose release is unfinished.
+    let mut views = node.view.clone();
+    let is_held = tokio::time::timeout(VIEW_WITHIN, views.wait_for(|view| view.holds_format())).await.is_ok();
+    let message = "the format may not be held. Run `tollgate upgrade --release`, and then hold it again";
+    is_held
+        .then_some(StatusCode::NO_CONTENT)
+        .ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "refused", message))
+}
+
+async fn release_format(node: ThisNode, headers: HeaderMap) -> Result {
+    match give(&node, &headers, DirectoryCommand::BeginRevoke(Credential::FORMAT_HOLD.into())).await {
+        Err(CommandError::UnknownCredential(_)) => Ok(StatusCode::NO_CONTENT),
+        outcome => finish_revoking(&node, outcome.map_err(refused)?).await,
+    }
 }
 
 async fn spans(node: ThisNode, payments: JsonParam<HashSet<PaymentId>>) -> Result<Json<Vec<Span>>> {
@@ -307,7 +336,9 @@ async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
         expires_unix_s,
         rate_limit,
     };
-    Json(node.view.borrow().valid_credentials().cloned().map(describe).collect())
+    let view = node.view.borrow().clone();
+    let tokens = view.valid_credentials().filter(|it| it.name != Credential::FORMAT_HOLD);
+    Json(tokens.cloned().map(describe).collect())
 }
 
 async fn issue(
@@ -348,7 +379,10 @@ async fn issue(
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
     let command = DirectoryCommand::BeginRevoke(param(name)?);
-    let reply = give(&node, &headers, command).await.map_err(refused)?;
+    finish_revoking(&node, give(&node, &headers, command).await.map_err(refused)?).await
+}
+
+async fn finish_revoking(node: &Operator, reply: CommandReply) -> Result {
     let CommandReply::Revoked { version, token_sha256 } = reply else {
         unreachable!("{reply:?} answers another command")
     };
@@ -445,7 +479,7 @@ fn find_all(node: &Operator, name: &str) -> Result<Vec<NodeId>> {
     Some(found).filter(|it| !it.is_empty()).ok_or_else(unknown)
 }
 
-fn refused(refusal: CommandError) -> ApiError {
+pub(crate) fn refused(refusal: CommandError) -> ApiError {
     match refusal {
         CommandError::Unavailable => directory_unavailable(refusal),
         CommandError::Revoked => Denied::Revoked.into(),

@@ -42,7 +42,8 @@ docs/upgrade-and-restore.md has every step.";
 /// Raise a running cluster's format, or move a cluster of the release 657d967a to this build
 ///
 /// With --endpoints, it raises the format once every node and witness runs a build that has a newer one. Payments go on, and the
-/// older build cannot be put back afterwards.
+/// older build cannot be put back afterwards. The cluster does that by itself once all have run the build for a day, unless you
+/// --hold it.
 ///
 /// For a cluster of 657d967a, stop the clients first. It waits until all is archived, stops the old cluster from accepting more, and
 /// tells you when to restart the nodes. They keep their folders and addresses. If this is cut short, run it again.
@@ -50,6 +51,12 @@ docs/upgrade-and-restore.md has every step.";
 #[group(skip)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
+    /// Keep the present format, and so the way back to the older build, until --release
+    #[arg(long, requires = "endpoints", conflicts_with_all = ["release", "cancel"])]
+    hold: bool,
+    /// End a hold. If every process has run the newer build for a day, the format is then raised
+    #[arg(long, requires = "endpoints", conflicts_with = "cancel")]
+    release: bool,
     /// A new witness, on a small machine of its own. Give three, or five with five replicas [default for `up`: on this machine]
     #[arg(long = "witness", value_name = "[NAME=]HOST[/ZONE]")]
     witnesses: Vec<String>,
@@ -90,6 +97,9 @@ struct Upgrade {
 
 pub async fn run(args: Args) -> Result<()> {
     tollgate_process::start_logging(LogFormat::Text, "warn")?;
+    if args.hold || args.release {
+        return raise::set_hold(&args.connect, args.hold).await;
+    }
     if let Some(admin) = raise::node_with_formats(&args.connect).await? {
         ensure!(!args.cancel, "this cluster is not of the release 657d967a, so there is nothing to cancel");
         return raise::run(&admin).await;

@@ -1,6 +1,6 @@
 //! Raising the format of a running cluster. A node does the work.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tollgate_admin::{Admin, Error, FormatRaise};
 use tollgate_client::ConnectArgs;
 
@@ -27,6 +27,24 @@ pub async fn run(admin: &Admin) -> Result<()> {
         FormatRaise { from, to } => {
             println!("The format is raised from {from} to {to}. No build without it can run here again.")
         }
+    }
+    Ok(())
+}
+
+pub async fn set_hold(args: &ConnectArgs, holds: bool) -> Result<()> {
+    let admin = connect(args).await?;
+    match if holds { admin.hold_format().await } else { admin.release_format().await } {
+        Err(Error::Refused { code, .. }) if code == "no_such_route" => {
+            bail!("this node's build has no holds. Name a node that runs the new build in --endpoints")
+        }
+        outcome => outcome?,
+    }
+    match holds {
+        true => {
+            let format = admin.status().await?.format.required;
+            println!("The format goes no higher than {format} until you run `tollgate upgrade --release`.")
+        }
+        false => println!("The format is not held. `tollgate status` says when it will be raised."),
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! Every process runs with its clock set back to just after the data was written, so no certificate or payment has expired.
 
 mod covered;
+mod unattended_raise;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -32,6 +32,8 @@ async fn a_viewer_changes_nothing_and_the_log_names_the_admin_who_does() {
         viewer.remove_witness("witness-1").await,
         viewer.configure(&settings).await,
         viewer.revoke("client").await,
+        viewer.hold_format().await,
+        viewer.release_format().await,
         viewer.raise_format().await.map(drop),
         viewer.challenge().await.map(drop),
         viewer.credentials().await.map(drop),

@@ -14,7 +14,7 @@ use tollgate_trace::Span;
 
 use crate::{
     Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, FormatRaise, Issued, Issuers,
-    NodeStats, Removed, RollCall, Settings, WitnessList,
+    NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -101,6 +101,19 @@ impl Admin {
     /// Raises the cluster's format, if every node and witness has a newer one. That cannot be undone.
     pub async fn raise_format(&self) -> Result<FormatRaise, Error> {
         self.fetch(self.request(Method::POST, "/v1/admin/upgrade")).await
+    }
+
+    pub async fn raise_schedule(&self) -> Result<RaiseSchedule, Error> {
+        self.fetch(self.request(Method::GET, "/v1/admin/upgrade/schedule")).await
+    }
+
+    /// Lets no raise of the format begin until it is released. Both may be repeated.
+    pub async fn hold_format(&self) -> Result<(), Error> {
+        self.act(self.request(Method::PUT, "/v1/admin/upgrade/hold")).await
+    }
+
+    pub async fn release_format(&self) -> Result<(), Error> {
+        self.act(self.request(Method::DELETE, "/v1/admin/upgrade/hold")).await
     }
 
     /// The spans of these payments that this node still has.

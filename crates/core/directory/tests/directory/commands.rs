@@ -120,3 +120,20 @@ fn without_a_majority_a_command_ends_unavailable() {
     [1, 2].into_iter().for_each(|node| model.stop(node));
     assert_eq!(model.command(DirectoryCommand::Status), Err(CommandError::Unavailable));
 }
+
+#[test]
+fn a_hold_lets_no_raise_begin_and_one_that_has_begun_finish() {
+    let mut model = SimulatedCluster::new(3);
+    let hold = |token| DirectoryCommand::Issue(Credential::new(Credential::FORMAT_HOLD, [], token));
+    let take_step = |model: &mut SimulatedCluster| {
+        model.command(DirectoryCommand::RaiseFormat(model.view().format.next())).unwrap();
+        model.view().format
+    };
+    let first = model.view().format;
+    model.command(hold("one")).unwrap();
+    assert_eq!(take_step(&mut model), first);
+    model.command(DirectoryCommand::Revoke(Credential::FORMAT_HOLD.into())).unwrap();
+    assert_eq!(take_step(&mut model), first.next());
+    model.command(hold("two")).unwrap();
+    assert_eq!(take_step(&mut model), first.next().next());
+}
