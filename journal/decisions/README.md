@@ -115,6 +115,7 @@
 - [Rejoining, and the holes in it](rejoining.md)
 - [Testing that a release's data opens](released-data.md)
 - [Reorganising the code without changing what it does](reorganisation.md)
+- [Replacing the certificate authority](replacing-the-authority.md)
 - [Saying when a restart is safe](restartable.md)
 - [The restore: one way back from a disaster](restore.md)
 - [A node that recovers from retries by itself](retry-storms.md)

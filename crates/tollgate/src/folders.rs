@@ -52,7 +52,7 @@ pub struct AuthorityArgs {
     pub admin_dir: PathBuf,
     /// How long the certificate lasts
     #[arg(long, value_name = "TIME", default_value = CERTIFICATE_LIFE, value_parser = humantime::parse_duration)]
-    valid_for: Duration,
+    pub valid_for: Duration,
 }
 
 impl AuthorityArgs {
@@ -92,9 +92,14 @@ pub fn new(args: NewArgs) -> Result<()> {
     Ok(())
 }
 
+/// The name and settings of a node or witness.
+pub fn read_folder(folder: &Path) -> Result<(String, NodeConfig)> {
+    let config = NodeConfig::load(Some(&folder.join(NODE_SETTINGS)), Table::new())?;
+    Ok((Certificate::load(&config.certificates)?.name, config))
+}
+
 pub fn renew(args: RenewArgs) -> Result<()> {
-    let config = NodeConfig::load(Some(&args.folder.join(NODE_SETTINGS)), Table::new())?;
-    let name = Certificate::load(&config.certificates)?.name;
+    let (name, config) = read_folder(&args.folder)?;
     let credentials = args.authority.issue(&name, &config)?;
     credentials.save(&config.certificates)?;
     let expires = humantime::format_rfc3339_seconds(credentials.certificate()?.expires);

@@ -1,6 +1,7 @@
 //! The `tollgate` command.
 
 mod audit;
+mod authority;
 mod credential;
 mod export;
 mod feed;
@@ -80,6 +81,8 @@ enum Command {
     Upgrade(Box<upgrade::Args>),
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    #[command(subcommand)]
+    Authority(authority::AuthorityCommand),
     Configure(operate::ConfigureArgs),
     Import(tollgate_bulk::import::Args),
     Bench(Box<tollgate_bench::bench::Args>),
@@ -127,6 +130,7 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),
         Command::Upgrade(args) => tollgate_process::finish(block_on(upgrade::run(*args))),
         Command::Credential(command) => block_on(credential::run(command)),
+        Command::Authority(command) => block_on(authority::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Import(args) => block_on(tollgate_bulk::import::run(args)),
         Command::Bench(args) => block_on(tollgate_bench::bench::run(*args)),

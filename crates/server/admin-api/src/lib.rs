@@ -184,6 +184,20 @@ pub struct FormatRaise {
     pub to: u16,
 }
 
+/// The names of the certificate authorities that a node or witness uses at this moment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authorities {
+    /// The process's own.
+    pub name: String,
+    pub trusted: BTreeSet<String>,
+    /// Those that signed its certificates.
+    pub signers: BTreeSet<String>,
+}
+
+impl Authorities {
+    pub const PATH: &str = "/v1/node/authorities";
+}
+
 /// When the cluster will raise its format by itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]

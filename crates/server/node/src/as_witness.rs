@@ -33,7 +33,8 @@ async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) 
     let incarnation = tollgate_topology::Incarnation(rand::random());
     let settings = WitnessConfig { cluster, incarnation, data_dir, founding_data, stores, revoked };
     let witness = WitnessServer::start(settings, identity.clone(), peer_listener)?;
-    let probes = server_without_ledger(config, &identity, witness.routes());
+    let routes = witness.routes().merge(tollgate_operator::authorities_route(identity.clone()));
+    let probes = server_without_ledger(config, &identity, routes);
     tokio::spawn(probes.serve(api_listener, std::future::pending()));
     tokio::spawn(identity.follow(config.certificates.clone(), credentials));
 

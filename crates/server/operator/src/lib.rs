@@ -5,6 +5,7 @@
 mod abandon;
 mod alarms;
 mod audit;
+mod authorities;
 mod chart;
 mod coalesce;
 mod console;
@@ -22,6 +23,7 @@ mod unattended_raise;
 mod witnesses;
 
 pub use alarms::{RaisedAlarms, names, replica_alarms};
+pub use authorities::open_route as authorities_route;
 pub use console::is_origin;
 pub use handles::{AdminLanes, Certainty, Readiness, Removals, Tokens};
 pub use operator::{Gauges, Operator};

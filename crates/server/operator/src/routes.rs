@@ -10,8 +10,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router, response::IntoResponse};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, FormatRaise, Issued, Issuers, LostNodes,
-    NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Statement, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, Authorities, CredentialInfo, FormatRaise, Issued,
+    Issuers, LostNodes, NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Statement, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -49,6 +49,7 @@ pub fn routes() -> Router<Arc<Operator>> {
     let for_viewers = coalesce::route("/v1/admin/roll-call", get(take_roll_call))
         .merge(coalesce::route("/v1/admin/upgrade/schedule", get(raise_schedule)))
         .route("/v1/admin/status", get(status))
+        .route(Authorities::PATH, get(async |node: ThisNode| crate::authorities::of(&node.identity)))
         .route("/v1/node/alarms", get(alarms))
         .route("/console/chart", crate::chart::route());
     let for_admins = Router::new()

@@ -11,16 +11,19 @@ use rcgen::{
 };
 
 use crate::{
-    AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, Identity, Role, credentials::Pair, files, pass,
-    proof,
+    AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, Identity, Role, bundle, credentials::Pair, files,
+    pass, proof,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const NAME_PREFIX: &str = "Tollgate cluster ";
 const AUTHORITY_DAYS: u32 = 20 * 365;
 
 /// Whoever holds this can add a node to the cluster. No node needs it.
 pub struct Authority {
+    /// Its own certificate, and that of any other authority that the cluster trusts.
     certificate_pem: String,
+    name: String,
     issuer: Issuer<'static, KeyPair>,
     /// The names that its [operators](Self::operator) refuse.
     revoked: Vec<String>,
@@ -30,29 +33,46 @@ impl Authority {
     pub fn generate() -> Result<Self, Error> {
         // Each cluster's authority has its own name, so that a certificate from another cluster is reported as having
         // an unknown issuer.
-        let name = format!("Tollgate cluster {:08x}", rand::random::<u32>());
+        let name = format!("{NAME_PREFIX}{:08x}", rand::random::<u32>());
         let mut params = params(&name, Vec::new(), SystemTime::now() + DAY * AUTHORITY_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = new_key()?;
-        Ok(Self {
-            certificate_pem: params.self_signed(&key)?.pem(),
-            issuer: Issuer::new(params, key),
-            revoked: Vec::new(),
-        })
+        Self::from_pem(params.self_signed(&key)?.pem(), &key.serialize_pem())
     }
 
     pub fn load(folder: &Path) -> Result<Self, Error> {
-        let certificate_pem = files::read(&folder.join(AUTHORITY_FILE))?;
-        let key = KeyPair::from_pem(&files::read(&folder.join(AUTHORITY_KEY_FILE))?)
-            .map_err(|_| Error::Malformed("authority's key"))?;
-        let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key)
-            .map_err(|_| Error::Malformed("authority's certificate"))?;
-        Ok(Self { certificate_pem, issuer, revoked: Vec::new() })
+        Self::from_pem(
+            files::read(&folder.join(AUTHORITY_FILE))?,
+            &files::read(&folder.join(AUTHORITY_KEY_FILE))?,
+        )
+    }
+
+    pub(crate) fn from_pem(certificate_pem: String, key_pem: &str) -> Result<Self, Error> {
+        let key = KeyPair::from_pem(key_pem).map_err(|_| Error::Malformed("authority's key"))?;
+        let own = bundle::roots(&certificate_pem).find(|root| root.public_key == key.public_key_raw());
+        let bundle::Root { pem, name, .. } = own.ok_or(Error::UntrustedKey)?;
+        let issuer =
+            Issuer::from_ca_cert_pem(pem, key).map_err(|_| Error::Malformed("authority's certificate"))?;
+        Ok(Self { certificate_pem, name, issuer, revoked: Vec::new() })
+    }
+
+    /// As in [`Certificate::authority`](crate::Certificate::authority).
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Whether this is the name of some cluster's authority. The public API may have a certificate from another kind.
+    pub fn is_of_a_cluster(name: &str) -> bool {
+        name.strip_prefix("CN=").is_some_and(|it| it.starts_with(NAME_PREFIX))
+    }
+
+    pub(crate) fn key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
-        files::write_private(&folder.join(AUTHORITY_KEY_FILE), &self.issuer.key().serialize_pem())?;
+        files::write_private(&folder.join(AUTHORITY_KEY_FILE), &self.key_pem())?;
         files::write_public(&folder.join(AUTHORITY_FILE), &self.certificate_pem)
     }
 

@@ -15,6 +15,8 @@ pub struct Certificate {
     pub serial: String,
     pub expires: SystemTime,
     pub role: Role,
+    /// The name of the authority that signed it. A handshake proves that, since it picks the key to verify with by this name.
+    pub authority: String,
 }
 
 impl Certificate {
@@ -43,6 +45,7 @@ impl Certificate {
         Some(Self {
             role: role.unwrap_or(Role::Node),
             name: certificate.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
+            authority: certificate.issuer().to_string(),
             serial: hex::encode(certificate.raw_serial()),
             expires: certificate.validity().not_after.to_datetime().into(),
         })
@@ -52,4 +55,9 @@ impl Certificate {
 /// Reads the expiry of any certificate, including one from another authority, which may have no name.
 pub(crate) fn expiry(der: &[u8]) -> Option<SystemTime> {
     Some(x509_parser::parse_x509_certificate(der).ok()?.1.validity().not_after.to_datetime().into())
+}
+
+/// The name of the authority that signed any certificate.
+pub(crate) fn signer(der: &[u8]) -> Option<String> {
+    Some(x509_parser::parse_x509_certificate(der).ok()?.1.issuer().to_string())
 }

@@ -33,7 +33,7 @@ impl Pair {
         Ok(Self { chain_pem: files::read(chain)?, key_pem: files::read(key)? })
     }
 
-    fn save(&self, chain: &Path, key: &Path) -> Result<(), Error> {
+    pub fn save(&self, chain: &Path, key: &Path) -> Result<(), Error> {
         files::write_private(key, &self.key_pem)?;
         files::write_public(chain, &self.chain_pem)
     }

@@ -12,6 +12,8 @@ pub enum Error {
     File { path: PathBuf, cause: io::Error },
     #[error("cannot read the {0}: not valid PEM of that kind")]
     Malformed(&'static str),
+    #[error("ca.key is the key of no authority in ca.pem")]
+    UntrustedKey,
     #[error("cannot make the certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("the node's certificate, its key and the authority do not work together: {0}")]
@@ -33,6 +35,8 @@ pub enum PeerRejection {
     Expired(String),
     #[error("the certificate of {0} is revoked")]
     Revoked(String),
+    #[error("the certificate of {0} is from an authority that has been dropped")]
+    Distrusted(String),
     #[error("{node} is {name}, and the certificate is that of {shown}")]
     Impostor { node: NodeId, name: String, shown: String },
 }

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tollgate_topology::NodeId;
 
 use crate::leaf_only::LeafOnly;
-use crate::{Certificate, Credentials, Error, PeerRejection, Role, certificate::expiry, pass, provider};
+use crate::{Certificate, Credentials, Error, PeerRejection, Role, bundle, certificate, pass, provider};
 
 /// Timers do not follow the wall clock, so a wait for a certificate's expiry reads the clock again this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
@@ -35,6 +35,8 @@ pub struct Identity {
 
 #[derive(Default)]
 struct Peers {
+    /// The authorities' names. A connection outlasts its handshake, so it is held against these too.
+    trusted: BTreeSet<String>,
     revoked: BTreeSet<String>,
     names: BTreeMap<NodeId, String>,
 }
@@ -53,17 +55,20 @@ impl Identity {
     /// Refuses credentials that peers would refuse.
     pub fn new(credentials: &Credentials) -> Result<Self, Error> {
         let current = watch::Sender::new(Configs::new(credentials)?);
-        Ok(Self { current, peers: watch::Sender::default() })
+        let peers = Peers { trusted: bundle::names(&credentials.authority_pem), ..Peers::default() };
+        Ok(Self { current, peers: watch::Sender::new(peers) })
     }
 
-    /// Shows these credentials in every later handshake, and leaves connections open. An error changes
-    /// nothing, so it is safe to try files that are half replaced.
+    /// Shows these credentials in every later handshake, and leaves connections open while their authority is trusted.
+    /// An error changes nothing, so it is safe to try files that are half replaced.
     pub fn replace(&self, credentials: &Credentials) -> Result<(), Error> {
         let (old, new) = (self.certificate(), Configs::new(credentials)?);
         if old.name != new.certificate.name {
             return Err(Error::Renamed { old: old.name, new: new.certificate.name });
         }
         new.certificate.check_role(old.role)?;
+        // This comes first, so that no handshake passes with an authority that is not listed yet.
+        self.peers.send_modify(|peers| peers.trusted = bundle::names(&new.authority_pem));
         self.current.send_replace(new);
         Ok(())
     }
@@ -110,6 +115,18 @@ impl Identity {
 
     pub fn certificate(&self) -> Certificate {
         self.current.borrow().certificate.clone()
+    }
+
+    /// The names of the authorities whose certificates and proofs it takes.
+    pub fn trusted(&self) -> BTreeSet<String> {
+        bundle::names(&self.authority_pem())
+    }
+
+    /// The names of the authorities that signed its own two certificates.
+    pub fn signers(&self) -> BTreeSet<String> {
+        let current = self.current.borrow();
+        let of_api = current.api_key.cert.first().and_then(|der| certificate::signer(der));
+        of_api.into_iter().chain([current.certificate.authority.clone()]).collect()
     }
 
     pub(crate) fn authority_pem(&self) -> String {
@@ -167,9 +184,12 @@ impl Identity {
         }
     }
 
-    /// Refuses an admitted peer whose certificate has been revoked since.
+    /// Refuses an admitted peer whose certificate has been revoked since, or whose authority has been dropped.
     pub fn check_revoked(&self, peer: &Certificate) -> Result<(), PeerRejection> {
-        let revoked = &self.peers.borrow().revoked;
+        let Peers { trusted, revoked, .. } = &*self.peers.borrow();
+        if !trusted.contains(&peer.authority) {
+            return Err(PeerRejection::Distrusted(peer.name.clone()));
+        }
         // A command's certificate has no name of its own, and a node may have been called `operator` too.
         if peer.role != Role::Operator && revoked.contains(&peer.name) || revoked.contains(&peer.serial) {
             return Err(PeerRejection::Revoked(peer.name.clone()));
@@ -210,7 +230,8 @@ impl Configs {
         let key = credentials.node.certified_key("node's key and certificate")?;
         // Any authority may have signed this one. Which to trust is up to the clients.
         let api_key = Arc::new(credentials.api.certified_key("API's key and certificate")?);
-        let api_expires = expiry(api_key.end_entity_cert()?).ok_or(Error::Malformed("API's certificate"))?;
+        let api_expires =
+            certificate::expiry(api_key.end_entity_cert()?).ok_or(Error::Malformed("API's certificate"))?;
         let roots = Arc::new(credentials.roots()?);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()

@@ -8,6 +8,7 @@
 //! certificate name each node ID belongs to.
 
 mod authority;
+mod bundle;
 mod certificate;
 mod credentials;
 mod error;
@@ -17,11 +18,13 @@ mod leaf_only;
 mod pass;
 mod proof;
 mod renewable;
+mod replacement;
 mod role;
 
 use std::sync::Arc;
 
 pub use authority::Authority;
+pub use bundle::trusted_in;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use error::{Error, PeerRejection};
@@ -31,6 +34,7 @@ pub use files::{
 pub use identity::Identity;
 pub use proof::Challenge;
 pub use renewable::RenewableCertificate;
+pub use replacement::{Replacement, Stage};
 pub use role::{ANY_NODE, Role};
 use rustls::crypto::{CryptoProvider, ring};
 

@@ -7,9 +7,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use rustls::pki_types::{CertificateDer, pem::PemObject};
-
-use crate::{Identity, provider};
+use crate::{Identity, bundle, provider};
 
 const LIFE: Duration = Duration::from_secs(60);
 
@@ -43,11 +41,8 @@ pub(crate) fn message(challenge: &str, statement: &str) -> Vec<u8> {
 
 fn is_signed(authority_pem: &str, message: &[u8], signature: &[u8]) -> bool {
     let algorithms = provider().signature_verification_algorithms.all;
-    CertificateDer::pem_slice_iter(authority_pem.as_bytes()).flatten().any(|der| {
-        x509_parser::parse_x509_certificate(&der).is_ok_and(|(_, authority)| {
-            let key = &authority.public_key().subject_public_key.data;
-            algorithms.iter().any(|it| it.verify_signature(key, message, signature).is_ok())
-        })
+    bundle::roots(authority_pem).any(|root| {
+        algorithms.iter().any(|it| it.verify_signature(&root.public_key, message, signature).is_ok())
     })
 }
 

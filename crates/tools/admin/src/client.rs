@@ -13,8 +13,8 @@ use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, FormatRaise, Issued, Issuers,
-    NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
+    Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, FormatRaise, Issued,
+    Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -91,6 +91,11 @@ impl Admin {
     /// What this node's own replicas are waiting for at this moment. It needs no directory.
     pub async fn own_alarms(&self) -> Result<Vec<Alarm>, Error> {
         self.fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
+    }
+
+    /// A witness answers this too, and needs no token.
+    pub async fn authorities(&self) -> Result<Authorities, Error> {
+        self.fetch(self.request(Method::GET, Authorities::PATH).timeout(ALARMS_WITHIN)).await
     }
 
     /// Has the node ask every other node and every witness. It needs no directory.
