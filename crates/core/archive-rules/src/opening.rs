@@ -15,6 +15,9 @@ pub struct Opening {
     pub plan: String,
     /// Every root's first ledger time and watermark. No carried payment is later, and no old shard's time was.
     pub time: u64,
+    /// When the restore began this epoch, by its own clock. `time` may lag behind that. Releases up to deabbc1e left it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begun_at: Option<u64>,
     /// No payment at or below this timestamp expires at `ids_from` or later.
     pub ids_after: u64,
     /// Those of earlier restores too.

@@ -105,6 +105,7 @@ impl<'a> Founding<'a> {
         let opening = Opening {
             plan: plan.hash(),
             time: plan.time,
+            begun_at: Some(UNIX_EPOCH.elapsed()?.as_micros() as u64),
             ids_after: plan.ids_after,
             losses: plan.losses(old),
             cover: Vec::new(),
@@ -123,7 +124,8 @@ impl<'a> Founding<'a> {
 
     /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
     /// be used for only one cluster.
-    pub async fn write(&self, stores: &[(String, Store)], claim: &str) -> Result<()> {
+    pub async fn write(mut self, stores: &[(String, Store)], claim: &str) -> Result<()> {
+        self.keep_first_runs_time(stores).await;
         for (name, store) in stores {
             self.check_store(store).await.with_context(|| format!("cannot use {name}"))?;
         }
@@ -161,6 +163,18 @@ impl<'a> Founding<'a> {
             progress.inc(1);
         }
         if self.plan.is_drill() { Ok(()) } else { self.tell_old_stores_of(stores).await }
+    }
+
+    /// A repeat must write the very epoch that some store has already.
+    async fn keep_first_runs_time(&mut self, new: &[(String, Store)]) {
+        let old = self.old.stores.iter().filter(|_| !self.plan.is_drill());
+        for store in new.iter().map(|(_, store)| store).chain(old) {
+            if let Ok(archive) = self.open(store, self.epoch.number).await
+                && let Some((begun, own)) = archive.epoch().opening.as_ref().zip(self.epoch.opening.as_mut())
+            {
+                own.begun_at = begun.begun_at;
+            }
+        }
     }
 
     /// No node will use the stores that are left behind. Without this, they would look as if no cluster had run in the new epoch.

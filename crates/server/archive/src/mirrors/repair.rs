@@ -59,7 +59,7 @@ pub struct Verified {
 /// What two files of one name must have in common, however they are encoded.
 #[derive(PartialEq)]
 pub(crate) enum Content {
-    Epoch(Epoch),
+    Epoch(Box<Epoch>),
     Rotation(tollgate_payment::Rotation),
     /// An origin, or the end of a segment, whose hash stands for all its records.
     Cursor(StreamCursor),

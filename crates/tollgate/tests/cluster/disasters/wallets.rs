@@ -5,7 +5,7 @@ mod seeded;
 use std::fs;
 
 use tollgate_client::PaymentState;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{Draft, PaymentId};
 
 use super::*;
 use crate::wallet::{WalletCli, told};
@@ -119,4 +119,25 @@ async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
     let ordered = after_the_loss(&new).await;
     let sale = pay(&backup.address("address --invoice c"));
     backup.run(&format!("receive {sale} --invoice c --deadline 90 --ordered-at {ordered}"));
+}
+
+/// Ledger time lags after an outage, so an order whose receipt is lost can be later than every timestamp.
+#[tokio::test]
+async fn an_order_from_before_the_restore_is_doubted_although_ledger_time_had_not_reached_it() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    stop_archiving(&mut old).await;
+    old.coins(1).await;
+    old.local.node_mut(0).kill();
+    let plan = Plan::make(old.local.dir(), "--retire");
+    let ledger_us = plan.json["time"].as_u64().unwrap();
+    let ordered = eventually("a later time", async || Some(now()).filter(|it| *it > ledger_us)).await;
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await.with_index();
+
+    let shop = WalletCli { cluster: &new, name: "shop" };
+    shop.run("new");
+    let outputs = vec![crate::support::to(&shop.key(), 250)];
+    let sale = new.sign(&Draft { reference: "a".into(), ..Draft::mint(0, outputs) });
+    new.via(0).submit(&sale).await.unwrap();
+    let receive = format!("receive {}:0 250 --invoice a --deadline 90 --ordered-at {ordered}", sale.id());
+    shop.refuses(&receive, "a restore may have lost a copy's record");
 }
