@@ -50,7 +50,7 @@
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A second lost payment hid a cover, so a request or a refund was paid again](cover-behind-a-lost-payment.md)
-- [](cover-forgets-a-reference.md)
+- [After `restore --cover`, a wallet could repeat a covered payment](cover-forgets-a-reference.md)
 - [One owner's token could search the covered coins of others](cover-tells-of-other-owners.md)
 - [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)

@@ -48,6 +48,14 @@ pub enum WalletError {
         "a restore has covered a coin that may be a refund of that payment; go by your own records, and use `tollgate wallet pay` for a refund that is still owed"
     )]
     MaybeRefunded,
+    #[error(
+        "a restore has lost payment {0}, but may have covered it, and then its payee has had the money; go by the payee's records, and make a plain payment if it is still owed"
+    )]
+    MaybeCovered(PaymentId),
+    #[error(
+        "the invoice was taken with the coin {0}, which a restore has lost, but may have covered; do not deliver again, and refund this coin only if your records show that you have had that money"
+    )]
+    MayReplace(CoinId),
     #[error("that key is not this ledger's issuer, which is {0}")]
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]

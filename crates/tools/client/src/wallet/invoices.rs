@@ -51,7 +51,7 @@ impl Wallet {
                 return Err(WalletError::AlreadyPaid(paid.id));
             }
             if let Some(lost) = earlier.iter().find(|it| it.outputs.is_none()) {
-                return Err(WalletError::MayReturn(lost.id));
+                return Err(lost.refusal());
             }
             let head = found.map(|()| self.holdings.anchor.map(|it| it.coin))?;
             if let Some(payment) = self.pay_from_anchor(head, payee, request.reference(), deadline).await? {
@@ -138,7 +138,12 @@ impl Wallet {
             self.take_invoice(invoice, &offer, due, ordered_us.or(lost.and(Some(0))), deadline).await?;
         self.note_received(offer.coin, Some(invoice))?;
         if let Some(lost) = lost {
-            return Err(WalletError::Replaces(lost));
+            let may_be_covered = self.holdings.may_be_covered(lost.payment);
+            return Err(if may_be_covered {
+                WalletError::MayReplace(lost)
+            } else {
+                WalletError::Replaces(lost)
+            });
         }
         self.last_received = Some((offer.coin, Some(receipt.ok_or(WalletError::ReceiptMayBeLost)?)));
         Ok(())

@@ -84,6 +84,9 @@ struct Holdings {
     /// The epoch of the books.
     #[serde(default)]
     epoch: u32,
+    /// As the index last gave it.
+    #[serde(default)]
+    covered_until_us: u64,
     /// The coins that a search found, and that can still be received, even if the wallet has spent them.
     #[serde(default)]
     found: BTreeSet<CoinId>,
@@ -128,6 +131,11 @@ impl Holdings {
 
     fn sent_with(&self, reference: &str) -> impl Iterator<Item = PaymentId> + use<'_> {
         self.sent.get(reference).into_iter().flatten().copied()
+    }
+
+    /// Whether the payee of a payment that is lost for good may have had its money, by an earlier release's cover.
+    fn may_be_covered(&self, lost: PaymentId) -> bool {
+        u64::from(lost.expiry().0) * 1_000_000 < self.covered_until_us
     }
 
     fn keep(&mut self, coins: impl IntoIterator<Item = Input>) {
@@ -376,6 +384,9 @@ impl Wallet {
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
         }
         self.in_doubt = None;
+        if outcome.as_ref().is_err_and(Error::is_maybe_lost) && !self.keys().is_receipt(&payment) {
+            self.holdings.note_sent(payment.reference(), payment.id());
+        }
         if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
             // It may have waited for an input that a restore has lost. If this check fails, the outcome still stands.
             self.holdings.books = Books::default();

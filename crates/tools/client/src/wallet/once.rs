@@ -29,8 +29,9 @@ pub(super) struct Anchor {
 /// A payment that this wallet or a copy has made.
 pub(super) struct Earlier {
     pub id: PaymentId,
-    /// `None` if a restore has lost it, and it may yet be sent again.
+    /// `None` if a restore has lost it, and it may yet be sent again or may be covered.
     pub outputs: Option<Vec<Output>>,
+    pub may_be_covered: bool,
 }
 
 impl Wallet {
@@ -71,7 +72,7 @@ impl Wallet {
         }
     }
 
-    /// The wallet's known payments with this reference, but for those that are lost for good.
+    /// The wallet's known payments with this reference, but for those that are lost for good and cannot be covered.
     pub(super) async fn earlier(
         &self,
         reference: &str,
@@ -85,8 +86,11 @@ impl Wallet {
         let mut earlier = Vec::new();
         for (id, coins) in all {
             in_time(deadline)?;
-            let outputs = match (self.client.status(id).await?, coins) {
-                (state, _) if state.is_gone() => continue,
+            let state = self.client.status(id).await?;
+            let may_be_covered =
+                state == PaymentState::MaybeLost { for_good: true } && self.holdings.may_be_covered(id);
+            let outputs = match (state, coins) {
+                (state, _) if state.is_gone() && !may_be_covered => continue,
                 (PaymentState::Accepted, Some(coins)) => {
                     Some(Vec::from_iter(coins.iter().map(|it| Output { owner: it.owner, amount: it.amount })))
                 }
@@ -98,7 +102,7 @@ impl Wallet {
                 },
                 _ => None,
             };
-            earlier.push(Earlier { id, outputs });
+            earlier.push(Earlier { id, outputs, may_be_covered });
         }
         Ok(earlier)
     }
@@ -122,6 +126,13 @@ impl Wallet {
 
     pub(super) fn deadline(&self) -> Instant {
         Instant::now() + self.client.timeouts.deadline
+    }
+}
+
+impl Earlier {
+    /// Why it is not to be made again, although the ledger lacks it.
+    pub fn refusal(&self) -> WalletError {
+        if self.may_be_covered { WalletError::MaybeCovered(self.id) } else { WalletError::MayReturn(self.id) }
     }
 }
 

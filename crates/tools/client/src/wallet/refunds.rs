@@ -5,7 +5,7 @@ use tokio::time::Instant;
 use tollgate_payment::{Address, Amount, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
-use super::once::{Earlier, in_time};
+use super::once::in_time;
 use super::{Wallet, WalletError, WalletEvent};
 use crate::FoundPayment;
 use crate::index::{Extent, refund_reference};
@@ -72,8 +72,8 @@ impl Wallet {
     }
 
     async fn left_of(&self, id: PaymentId, mut left: u64, deadline: Instant) -> Result<u64, WalletError> {
-        for Earlier { id, outputs } in self.earlier(&refund_reference(id), deadline).await? {
-            let outputs = outputs.ok_or(WalletError::MayReturn(id))?.into_iter();
+        for refund in self.earlier(&refund_reference(id), deadline).await? {
+            let outputs = refund.outputs.as_ref().ok_or_else(|| refund.refusal())?.iter();
             left = left.saturating_sub(
                 outputs.filter(|it| it.owner != self.owner()).map(|it| it.amount.get()).sum(),
             );

@@ -116,6 +116,7 @@ impl Wallet {
             let head = holdings.books.head(owner).filter(|_| !extent.may_lost_payments_return());
             holdings.anchor = head.map(|coin| Anchor { coin, epoch: extent.epoch });
             holdings.set_aside.clear();
+            holdings.covered_until_us = extent.covered_until_us.0 as u64;
             if self.replace_coins(coins, deadline).await? {
                 return Ok(extent);
             }

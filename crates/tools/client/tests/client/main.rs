@@ -65,6 +65,8 @@ struct StubLedger {
     idle_until_us: u64,
     /// How many payments the last restore kept.
     cut: u64,
+    /// An earlier release made the last restore, with a cover.
+    is_covered: bool,
     is_index_down: bool,
     /// The index began from an export at this timestamp.
     index_start_us: u64,

@@ -201,3 +201,33 @@ async fn no_copy_pays_a_request_while_a_lost_payment_of_it_can_return() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_request_whose_lost_payment_may_be_covered_is_not_paid_again() {
+    for (is_covered, was_shown) in [(true, true), (true, false), (false, true), (false, false)] {
+        let cluster = StubCluster::default();
+        let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+        let [request, other] = ["rent", "food"].map(|name| {
+            PaymentRequest::new(ledger().id, Address(key(5).public()), Amount::new(30), name).unwrap()
+        });
+        let lost = wallet.pay_request(&request, None).await.unwrap();
+        was_shown.then(|| wallet.acknowledge().unwrap());
+        drop(wallet);
+        cluster.restore(1);
+        cluster.pass(lost.id().expiry());
+        cluster.0.lock().is_covered = is_covered;
+
+        let mut wallet = cluster.open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();
+        assert_eq!(wallet.resume().await.is_ok(), was_shown);
+        wallet.pay_request(&other, None).await.unwrap();
+        for is_index_down in [true, false] {
+            cluster.0.lock().is_index_down = is_index_down;
+            let again = wallet.pay_request(&request, None).await.map_err(|it| it.to_string());
+            assert_eq!(
+                again.as_ref().is_err_and(|it| it.contains("may have covered")),
+                is_covered,
+                "{again:?}"
+            );
+        }
+    }
+}

@@ -64,6 +64,7 @@ async fn answer(
         "start_us": ledger.index_start_us.to_string(),
         "complete_until_us": (offset_us + ledger.watermark_us()).to_string(),
         "lost_until_us": (lost_until.unwrap_or(0) * 1_000_000).to_string(),
+        "covered_until_us": (lost_until.filter(|_| ledger.is_covered).unwrap_or(0) * 1_000_000).to_string(),
         "last_loss_us": lost_until.map_or(0, |_| ledger.cut).to_string(),
     })))
 }
