@@ -144,8 +144,10 @@ async fn a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_
         old.put_back_old_marks();
         old.swap_disks(&[0], &ALL);
         old.local.wait_until_ready().await.unwrap();
-        // The backup's time must catch up, or the reader would notice that its payments are older than the lost one.
-        read_to_now(&mut old.reader(FeedCursor::default())).await.unwrap();
+        if own_payments == 2 {
+            // The backup's time must catch up, or the reader would notice that its payments are older than the lost one.
+            read_to_now(&mut old.reader(FeedCursor::default())).await.unwrap();
+        }
         for _ in 0..own_payments {
             kept.push(old.coin_on(&shards[0], &old.alice).await.coin.payment);
         }
