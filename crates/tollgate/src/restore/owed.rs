@@ -27,10 +27,10 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let owed = PlanFile::read(&args.plan)?.plan.owed(&args.connect.client()?).await?;
     let mut list = BufWriter::new(stdout().lock());
-    // `import` refuses an amount that a number follows, since the two may be one.
-    writeln!(list, "owner,regained,unsure,amount")?;
+    // `import` refuses an amount that has a number beside it, since the two may be one.
+    writeln!(list, "regained,unsure,owner,amount")?;
     for (owner, Owed { amount, unsure, regained }) in &owed {
-        writeln!(list, "{},{regained},{unsure},{amount}", Address(*owner))?;
+        writeln!(list, "{regained},{unsure},{},{amount}", Address(*owner))?;
     }
     list.flush()?;
     let total = |column: fn(&Owed) -> u128| owed.values().map(column).sum::<u128>();

@@ -70,14 +70,17 @@ async fn no_coin_pays_twice_and_the_list_repays_only_what_is_gone() {
     assert_eq!(new.audit().await.unspent, 390);
 
     // Carol's 250 are in Erin's 300, Dave has his 100 back for his change of 50, and Frank is paid.
-    let rows = [(&carol, "0,250,0"), (&dave, "50,0,0"), (&erin, "0,0,300")];
-    let mut rows =
-        rows.map(|(key, amounts)| (key.public(), format!("{},{amounts}\n", Address(key.public()))));
+    let rows = [(&carol, "0,250", 0), (&dave, "50,0", 0), (&erin, "0,0", 300)];
+    let mut rows = rows.map(|(key, others, amount)| {
+        (key.public(), format!("{others},{},{amount}\n", Address(key.public())))
+    });
     rows.sort();
-    assert_eq!(list, format!("owner,regained,unsure,amount\n{}", rows.map(|it| it.1).concat()));
+    assert_eq!(list, format!("regained,unsure,owner,amount\n{}", rows.map(|it| it.1).concat()));
 
     fs::write(new.local.dir().join("owed.csv"), list).unwrap();
     // Minting would wait up to five minutes for a rung that the restore cannot have lost.
-    let import = tollgate(&new, "import owed.csv --check --expect-total 300").output().unwrap();
-    assert!(import.status.success(), "{import:?}");
+    for flags in ["", " --expect-total 300"] {
+        let import = tollgate(&new, &format!("import owed.csv --check{flags}")).output().unwrap();
+        assert!(import.status.success(), "{import:?}");
+    }
 }
