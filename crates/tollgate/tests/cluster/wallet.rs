@@ -325,6 +325,21 @@ async fn a_wallet_whose_token_lacks_the_feed_pays_a_request() {
     known_bug("wallet-needs-the-index", "the wallet needs `tollgate index`", || _ = bob.run(&pay));
 }
 
+/// The wallet takes an index that is down at the default address for `--index none`.
+#[tokio::test]
+async fn a_first_mint_without_the_index_lets_no_copy_pay_a_request_again() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
+    let (shop, ann) = (WalletCli::with_1000(&cluster, "shop"), WalletCli { cluster: &cluster, name: "ann" });
+    shop.pay(&ann.address("new"), 500);
+    ann.run("mint 300 --index none");
+    let pay = format!("pay {}", shop.address("address --invoice a --due 250"));
+    ann.copy("phone", "").run(&format!("{pay} --deadline 90"));
+    let again = ann.command(&format!("{pay} --index none")).output().unwrap();
+    known_bug("first-mint-without-the-index", "paid twice", || {
+        assert!(!again.status.success(), "the request was paid twice");
+    });
+}
+
 #[tokio::test]
 async fn a_captured_hold_is_refunded_only_to_a_payee_that_is_named() {
     let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
