@@ -7,7 +7,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | fault | more |
 | --- | --- |
 | If every store's creates can race, one process's change of a webhook can replace another's. It is lost if its database is lost within seconds. | [entry](decisions/log-of-webhooks.md) |
-| `restore owed` does not check that its plan is the approved one. An earlier plan can list an owner who had passed the money on. | [entry](decisions/no-cover.md) |
 | In a ledger with a cover, a wallet's backup that never saw a covered payment pays its request again. | [entry](fixed-bugs/cover-forgets-a-reference.md) |
 
 ## Security

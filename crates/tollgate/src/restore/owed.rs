@@ -3,12 +3,14 @@
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use tollgate_archive::Archive;
 use tollgate_client::ConnectArgs;
+use tollgate_node::config::NodeConfig;
 use tollgate_payment::Address;
 use tollgate_restore::Owed;
 
-use super::{PLAN, PlanFile};
+use super::{PLAN, PlanFile, open_all};
 
 /// List what each owner has lost by the dropped payments, as a file for `tollgate import`
 ///
@@ -25,7 +27,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let owed = PlanFile::read(&args.plan)?.plan.owed(&args.connect.client()?).await?;
+    let file = PlanFile::read(&args.plan)?;
+    if !file.plan.is_drill() {
+        let is_approved = approved_hash(&file).await? == file.plan.hash();
+        ensure!(is_approved, "{} is not the plan that was approved", args.plan.display());
+    }
+    let owed = file.plan.owed(&args.connect.client()?).await?;
     let mut list = BufWriter::new(stdout().lock());
     // `import` refuses an amount that has a number beside it, since the two may be one.
     writeln!(list, "regained,unsure,owner,amount")?;
@@ -42,4 +49,21 @@ pub async fn run(args: Args) -> Result<()> {
         total(|it| it.regained)
     );
     Ok(())
+}
+
+/// A plan from before the last salvage lacks some payments, and so lists owners who had passed the money on.
+async fn approved_hash(PlanFile { stores, plan, .. }: &PlanFile) -> Result<String> {
+    let mut stores = stores.clone();
+    // A reader needs no second store.
+    stores.insert("archive_is_replicated".into(), true.into());
+    let mut hash = None;
+    for (_, store) in open_all(&NodeConfig::from_table(stores)?.required_archive()?)? {
+        if hash.is_none()
+            && let Ok(archive) =
+                Archive::open(store, plan.ledger.id, plan.epoch + 1, Default::default()).await
+        {
+            hash = archive.epoch().opening.as_ref().map(|it| it.plan.clone());
+        }
+    }
+    hash.context("no store of that plan answers with the restored epoch, so it may not be the approved one")
 }

@@ -56,6 +56,11 @@ async fn no_coin_pays_twice_and_the_list_repays_only_what_is_gone() {
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &alice).await;
     assert_eq!(new.audit().await.unspent, 390);
     assert_says(owed(&new, &drill).unwrap_err(), "a drill's");
+    let stale = Plan { file: plan.file.with_extension("stale"), hash: String::new(), json: Value::Null };
+    let mut edited: Value = serde_json::from_slice(&fs::read(&plan.file).unwrap()).unwrap();
+    edited["plan"]["unarchived"] = 7.into();
+    fs::write(&stale.file, edited.to_string()).unwrap();
+    assert_says(owed(&new, &stale).unwrap_err(), "not the plan that was approved");
     assert_says(owed(&new, &plan).unwrap_err(), "can still be sent again");
     new.accept_all(&[resent_parent, resent]).await;
 
