@@ -10,11 +10,11 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_archive::{Error, Probe, Written};
 use tollgate_directory::Genesis;
@@ -29,6 +29,8 @@ const LOOK_WITHIN: Duration = Duration::from_secs(2);
 /// So many votes settle it, if no witness dissents.
 const ENOUGH: usize = 2;
 const FIRST_ASKED: usize = 3;
+/// A node keeps its order of witnesses for this long, so that it can keep its connections.
+const SAME_WITNESSES_FOR: Duration = Duration::from_secs(60);
 const LEAST_TO_DISSENT: Duration = Duration::from_millis(100);
 /// An empty file in the data directory, while the witnesses' denial stands.
 const FILE: &str = "archive-denied";
@@ -148,14 +150,14 @@ async fn ask(archiver: &Archiver, cluster: ClusterId, store: usize, sought: Soug
     let view = archiver.view.borrow().clone();
     let patience = LOOK_WITHIN + 4 * archiver.archive.lease.slowness(store);
     let look = Look { store: store as u32, patience_ms: patience.as_millis() as u32 };
-    let caller = (&archiver.peers.identity, archiver.peers.from);
     let mut witnesses = Vec::from_iter(view.witnesses.present().map(|it| &it.profile));
     // Otherwise the first three would answer for the whole cluster.
-    witnesses.shuffle(&mut rand::rng());
+    let turn = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / SAME_WITNESSES_FOR.as_secs();
+    witnesses.shuffle(&mut StdRng::seed_from_u64(turn << 32 | u64::from(archiver.settings.node.0)));
     let has_zones = take_zones_in_turn(&mut witnesses, |it| &it.zone).len() >= 3;
     let asks = witnesses.iter().map(|it| {
         let voter = if has_zones { it.zone.as_str() } else { it.name.as_str() };
-        (voter, look.at(sought.clone(), caller, cluster, &it.peer_address))
+        (voter, look.at(sought.clone(), &archiver.peers.caller, cluster, &it.peer_address))
     });
     tally(asks.collect(), patience / 4).await
 }

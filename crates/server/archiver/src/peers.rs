@@ -1,11 +1,11 @@
 //! What one node's archiver asks of another's.
 
-use std::net::IpAddr;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive::Probe;
 use tollgate_feed::{FeedFilter, FeedPlace};
-use tollgate_pki::Identity;
+use tollgate_mesh::Caller;
 use tollgate_topology::ClientId;
 
 pub enum ArchiveCall {
@@ -25,10 +25,9 @@ pub struct SpoolQuery {
     pub(crate) filter: FeedFilter,
 }
 
-/// How to call other nodes.
+/// How to call other nodes and the witnesses.
 pub struct Peers {
-    pub identity: Identity,
-    pub from: IpAddr,
+    pub caller: Arc<Caller>,
     /// The node defines the bytes of a call, since its other parts share the port.
     pub encode: fn(ArchiveCall) -> Vec<u8>,
 }

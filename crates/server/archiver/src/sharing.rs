@@ -432,9 +432,9 @@ async fn ask(
     if peer.id == archiver.settings.node {
         return Some(probe.map(|_| Sight::Sees));
     }
-    let Peers { identity, from, encode } = &archiver.peers;
+    let Peers { caller, encode } = &archiver.peers;
     let request = encode(ArchiveCall::CheckProbe(number as u32, probe));
-    let call = tollgate_mesh::call(identity, *from, &peer.profile.peer_address, &request);
+    let call = caller.call(&peer.profile.peer_address, &request);
     borsh::from_slice(
         &timeout(ANSWER_WITHIN + archiver.archive.lease.slowness(number), call).await.ok()?.ok()?,
     )

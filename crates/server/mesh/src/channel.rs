@@ -8,6 +8,7 @@ use std::{convert::Infallible, io, net::IpAddr, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, tcp::OwnedReadHalf};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_pki::{Certificate, Identity, Role};
@@ -43,6 +44,26 @@ impl Messages {
 
     pub fn bytes(&self) -> usize {
         self.0.len()
+    }
+}
+
+/// Writes one message and reads one, on a channel that has no other use.
+pub(crate) async fn exchange(
+    session: &mut TlsSession,
+    request: &(impl BorshSerialize + Sync),
+) -> io::Result<Vec<u8>> {
+    let stream = &mut session.stream;
+    stream.write_all(&Messages::of(request).0).await?;
+    stream.flush().await?;
+    let mut reply = vec![0; message_length(stream.read_u32_le().await?)?];
+    stream.read_exact(&mut reply).await?;
+    Ok(reply)
+}
+
+fn message_length(stated: u32) -> io::Result<usize> {
+    match stated as usize {
+        length @ ..=MAX_MESSAGE_BYTES => Ok(length),
+        length => Err(invalid(format!("{length} bytes are too many for a message"))),
     }
 }
 
@@ -160,10 +181,7 @@ impl ChannelReader {
         loop {
             let mut rest = &plain[..];
             while let Some((length, body)) = rest.split_first_chunk() {
-                let length = u32::from_le_bytes(*length) as usize;
-                if length > MAX_MESSAGE_BYTES {
-                    return Err(invalid(format!("{length} bytes are too many for a message")));
-                }
+                let length = message_length(u32::from_le_bytes(*length))?;
                 let Some((message, after)) = body.split_at_checked(length) else { break };
                 take(borsh::from_slice(message)?)?;
                 rest = after;

@@ -73,7 +73,7 @@ pub fn open<Opening: BorshDeserialize + Send + 'static>(
 }
 
 /// One in `parts` of the files that the process may have open.
-fn share_of_files(parts: u64) -> usize {
+pub fn share_of_files(parts: u64) -> usize {
     (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / parts) as usize
 }
 

@@ -34,6 +34,8 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 /// For each step after that: TLS, and the hello.
 pub const STEP_WITHIN: Duration = Duration::from_secs(2);
 pub const CALL_WITHIN: Duration = Duration::from_secs(30);
+/// A connection is closed after this long without a call. Stores are checked every 10 s.
+pub const NEXT_CALL_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum HandshakeRequest {
@@ -63,34 +65,6 @@ pub enum HandshakeReply {
 pub struct TlsSession {
     pub stream: TlsStream<TcpStream>,
     pub peer: Certificate,
-}
-
-/// Asks one request, of up to a mebibyte, of the node at `address`, with no more than a node
-/// certificate. It gives up after 30 s. `from` is the IP address of the caller's own listener, which may
-/// be unspecified.
-pub async fn call(identity: &Identity, from: IpAddr, address: &str, request: &[u8]) -> io::Result<Bytes> {
-    CallSession::open(identity, from, address).await?.call(request).await
-}
-
-/// A connection for one [`call`] after another. Drop it if one fails or is cancelled.
-pub struct CallSession(TlsSession);
-
-impl CallSession {
-    /// The other node closes it after this long without a call.
-    pub const KEPT_FOR: Duration = Duration::from_secs(5);
-
-    pub async fn open(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
-        TlsSession::dial(identity, from, address, Role::Node).await.map(Self)
-    }
-
-    pub async fn call(&mut self, request: &[u8]) -> io::Result<Bytes> {
-        match timeout(CALL_WITHIN, self.0.ask(HandshakeRequest::Call(Bytes::copy_from_slice(request))))
-            .await??
-        {
-            HandshakeReply::Answer(answer) => Ok(answer),
-            reply => Err(reply.into_error()),
-        }
-    }
 }
 
 impl HandshakeReply {
@@ -157,9 +131,23 @@ impl TlsSession {
         timeout(CALL_WITHIN, write(&mut self.stream, &reply)).await?
     }
 
-    /// The next request of a [`CallSession`], or `None` once the caller has finished.
+    /// Fails if the other end's certificate has expired or been revoked since the handshake.
+    pub fn check_peer(&self, identity: &Identity) -> io::Result<()> {
+        identity.admit(self.stream.get_ref().1).map(drop).map_err(invalid)
+    }
+
+    /// The inner error is a refusal, which another connection would meet too.
+    pub async fn call(&mut self, request: &[u8]) -> io::Result<io::Result<Bytes>> {
+        let asking = self.ask(HandshakeRequest::Call(Bytes::copy_from_slice(request)));
+        Ok(match timeout(CALL_WITHIN, asking).await?? {
+            HandshakeReply::Answer(answer) => Ok(answer),
+            reply => Err(reply.into_error()),
+        })
+    }
+
+    /// The next request, or `None` once the caller has finished.
     pub async fn next_call(&mut self) -> Option<Bytes> {
-        match timeout(CallSession::KEPT_FOR, read(&mut self.stream, MAX_OPENING_BYTES)).await {
+        match timeout(NEXT_CALL_WITHIN, read(&mut self.stream, MAX_OPENING_BYTES)).await {
             Ok(Ok(HandshakeRequest::Call(request))) => Some(request),
             _ => None,
         }

@@ -19,6 +19,7 @@
 
 mod adaptive_timeout;
 mod batch;
+mod caller;
 mod channel;
 mod condition;
 mod config;
@@ -48,11 +49,11 @@ use std::{io, pin::Pin, time::Instant, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
+pub use caller::{Caller, call};
 pub use channel::{Channel, ChannelReader, Messages};
 pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
-pub use handshake::{CallSession, call};
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use round::{FinishedTurn, Round};

@@ -7,21 +7,25 @@ use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
 
 use crate::{
     gate,
-    handshake::{CALL_WITHIN, HandshakeReply, HandshakeRequest, Hello, TlsSession, invalid},
+    handshake::{CALL_WITHIN, HandshakeReply, HandshakeRequest, Hello, TlsSession},
     handshake_thread::take_over,
     hub::Hub,
 };
 
 const MAX_CALLS: usize = 256;
+/// The most connections that wait for another call. A voter of the directory has one or two from each node.
+const MAX_IDLE: usize = 4096;
 
 struct Port {
     hub: Arc<Hub>,
     calls: Semaphore,
+    idle: Semaphore,
 }
 
 /// Serves the port until the hub stops.
 pub fn open(hub: &Arc<Hub>, listener: TcpListener) -> io::Result<()> {
-    let port = Arc::new(Port { hub: hub.clone(), calls: Semaphore::new(MAX_CALLS) });
+    let idle = Semaphore::new(MAX_IDLE.min(gate::share_of_files(8)));
+    let port = Arc::new(Port { hub: hub.clone(), calls: Semaphore::new(MAX_CALLS), idle });
     gate::open(hub.identity.clone(), listener, hub.stopped.clone(), move |session, opening| {
         Box::pin(port.clone().serve(session, opening))
     })
@@ -55,9 +59,11 @@ impl Port {
 
     async fn answer_calls(&self, mut session: TlsSession, first: Bytes) -> io::Result<()> {
         self.answer(&mut session, first).await?;
-        while let Some(request) = session.next_call().await {
-            // The certificate may have been revoked since the handshake.
-            self.hub.identity.admit(session.stream.get_ref().1).map_err(invalid)?;
+        while let Ok(place) = self.idle.try_acquire()
+            && let Some(request) = session.next_call().await
+        {
+            drop(place);
+            session.check_peer(&self.hub.identity)?;
             self.answer(&mut session, request).await?;
         }
         Ok(())

@@ -121,6 +121,7 @@ impl<'a> Parts<'a> {
 
         let locations = if genesis.discards_payments { Vec::new() } else { config.required_archive()? };
         let archive = NodeArchive::new(locations, &config.data_dir, &genesis, is_founding).await?;
+        let caller = Arc::new(tollgate_mesh::Caller::new(identity.clone(), config.peer_ip()));
         let archiver = Arc::new(Archiver::new(
             ArchiverSettings {
                 node: id,
@@ -131,11 +132,7 @@ impl<'a> Parts<'a> {
             archive.clone(),
             view.subscribe(),
             Box::new(lanes.clone()),
-            Peers {
-                identity: identity.clone(),
-                from: config.peer_ip(),
-                encode: |it| PeerCall::from(it).encode(),
-            },
+            Peers { caller: caller.clone(), encode: |it| PeerCall::from(it).encode() },
             storage.clone(),
         ));
 
@@ -154,6 +151,7 @@ impl<'a> Parts<'a> {
             view: view.clone(),
             access: access.clone(),
             lanes: lanes.clone(),
+            caller,
             peer_address: config.peer_address(),
             search: Arc::default(),
         });

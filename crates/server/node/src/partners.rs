@@ -17,7 +17,7 @@ use tollgate_topology::{Membership, NodeId};
 
 use crate::peer_call::PeerCall;
 
-/// Each check is a handshake, so the partners take turns. One that has failed is checked every time.
+/// Each check must dial anew, so the partners take turns. One that has failed is checked every time.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const FAILURES_BEFORE_ALARM: u32 = 3;

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
 use tollgate_directory::{NodeRecord, View};
 use tollgate_lane::Tally;
-use tollgate_mesh::{CallSession, Mesh};
+use tollgate_mesh::{Caller, Mesh};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
 use tollgate_topology::NodeId;
@@ -31,6 +31,7 @@ pub struct PeerViews {
     pub identity: Identity,
     /// The address from which the node calls others.
     pub peer_ip: IpAddr,
+    pub caller: Arc<Caller>,
     pub peer_address: String,
     pub view: SharedView,
     pub access: Arc<Access>,
@@ -125,23 +126,13 @@ fn credentials_digest(view: &View) -> [u8; 32] {
     view.valid_credentials().fold([0; 32], |sum, it| std::array::from_fn(|at| sum[at] ^ it.token_sha256[at]))
 }
 
-/// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.
-pub async fn ask(
-    peers: &PeerViews,
-    session: &mut Option<CallSession>,
-    address: &str,
-    wants: Wanted,
-) -> Option<ViewAnswer> {
-    try_ask(peers, session, address, wants).await.ok()
+/// Asks the node at `address`, and takes its view if it sends one.
+pub async fn ask(peers: &PeerViews, address: &str, wants: Wanted) -> Option<ViewAnswer> {
+    try_ask(peers, address, wants).await.ok()
 }
 
 /// Like [`ask`], and says why there is no answer.
-pub async fn try_ask(
-    peers: &PeerViews,
-    session: &mut Option<CallSession>,
-    address: &str,
-    wants: Wanted,
-) -> io::Result<ViewAnswer> {
+pub async fn try_ask(peers: &PeerViews, address: &str, wants: Wanted) -> io::Result<ViewAnswer> {
     let ours = peers.view.current();
     let query = ViewQuery {
         ledger: peers.ledger,
@@ -151,17 +142,9 @@ pub async fn try_ask(
         wants,
         asker: (peers.id, peers.peer_address.clone()),
     };
-    let call = async {
-        let mut open = match session.take() {
-            Some(open) => open,
-            None => CallSession::open(&peers.identity, peers.peer_ip, address).await?,
-        };
-        let reply = open.call(&borsh::to_vec(&PeerCall::View(query))?).await?;
-        let answer: Option<ViewAnswer> = borsh::from_slice(&reply)?;
-        *session = Some(open);
-        answer.ok_or_else(|| io::Error::other("a node of another ledger answers there"))
-    };
-    let mut answer = timeout(ANSWER_WITHIN, call).await??;
+    let reply = timeout(ANSWER_WITHIN, peers.caller.call(address, &PeerCall::View(query).encode())).await??;
+    let answer: Option<ViewAnswer> = borsh::from_slice(&reply)?;
+    let mut answer = answer.ok_or_else(|| io::Error::other("a node of another ledger answers there"))?;
     if let Some(view) = answer.view.take() {
         peers.view.publish(&view);
         peers.lanes.redirect(&view.directory);
@@ -201,7 +184,7 @@ pub async fn search_for_directory(peers: Arc<PeerViews>, seeds: Vec<String>, mes
 }
 
 async fn ask_the_way(peers: Arc<PeerViews>, address: String) {
-    if ask(&peers, &mut None, &address, Wanted::IfNewer).await.is_some_and(|answer| answer.node != peers.id) {
+    if ask(&peers, &address, Wanted::IfNewer).await.is_some_and(|answer| answer.node != peers.id) {
         peers.search.has_compared_views.store(true, Ordering::Release);
         let directory = peers.view.current().directory.clone();
         peers.lanes.redirect(&directory);

@@ -92,8 +92,8 @@ impl RemovalCheck {
         let saved_version = if node.id == self.peers.id {
             self.peers.access.confirmation.saved_version()
         } else {
-            let (address, mut session) = (self.peers.search.address_of(node), None);
-            let asking = peer_views::try_ask(&self.peers, &mut session, &address, Wanted::Never);
+            let address = self.peers.search.address_of(node);
+            let asking = peer_views::try_ask(&self.peers, &address, Wanted::Never);
             timeout(ANSWER_WITHIN, asking)
                 .await
                 .map_err(|_| io::Error::other("it does not answer"))??

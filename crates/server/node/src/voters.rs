@@ -35,14 +35,14 @@ pub async fn follow_voters(peers: Arc<PeerViews>) {
 }
 
 async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
-    let (mut session, mut is_behind) = (None, true);
+    let mut is_behind = true;
     loop {
         // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
         let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
         let address =
             peers.view.current().node(voter).map(|it| peers.search.address_of(it)).unwrap_or_default();
         let asked_at = Stopwatch::start();
-        let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
+        let answer = peer_views::ask(&peers, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
         if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
             let vouches = answer.vouched_revocations == Some(peers.access.revocations());

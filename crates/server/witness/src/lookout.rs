@@ -3,7 +3,7 @@
 //! Clones of the stores' whole servers look like the stores to nodes that have all mounted them. A witness that has the true
 //! stores sees neither those nodes' probes nor what they write.
 
-use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -11,10 +11,8 @@ use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tollgate_archive::{Archive, ArchiveLimits, Error, Probe, Written};
-use tollgate_mesh::{Channel, Messages};
-use tollgate_pki::{Identity, Role};
+use tollgate_mesh::{Caller, Channel, Messages};
 
-use crate::operator::exchange;
 use crate::wire::{Reply, Request};
 use crate::{ClusterId, StoreOpener};
 
@@ -43,20 +41,17 @@ impl Look {
     pub async fn at(
         self,
         sought: Sought,
-        (identity, from): (&Identity, IpAddr),
+        caller: &Caller,
         cluster: ClusterId,
         address: &str,
     ) -> io::Result<Option<bool>> {
-        let patience = self.patience() + ANSWER_WITHIN;
-        let ask = async {
-            let reader = Channel::dial(identity, from, address, Role::Witness, cluster).await?;
-            let request = match sought {
-                Sought::Probe(probe) => Request::SeekProbe(probe, self),
-                Sought::Written(written) => Request::SeekWritten(written, self),
-            };
-            exchange(reader, request, patience).await
+        let request = match sought {
+            Sought::Probe(probe) => Request::SeekProbe(probe, self),
+            Sought::Written(written) => Request::SeekWritten(written, self),
         };
-        match timeout(patience, ask).await?? {
+        match timeout(self.patience() + ANSWER_WITHIN, caller.ask_witness(address, &cluster, &request))
+            .await??
+        {
             Reply::Sees(sees) => Ok(sees),
             _ => Err(io::ErrorKind::InvalidData.into()),
         }

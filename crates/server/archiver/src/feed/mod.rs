@@ -6,7 +6,6 @@
 
 mod call;
 mod pace;
-mod sessions;
 mod shared;
 mod spool;
 mod stream;

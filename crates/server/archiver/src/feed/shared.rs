@@ -7,10 +7,7 @@ use tollgate_archive::Epoch;
 use tollgate_directory::Genesis;
 use tollgate_payment::LedgerId;
 
-use super::{
-    pace::{ReadPace, ShareOf},
-    sessions::PeerSessions,
-};
+use super::pace::{ReadPace, ShareOf};
 use crate::archiver::Archiver;
 
 pub struct Feed {
@@ -21,15 +18,14 @@ pub struct Feed {
     pub(super) only_epoch: Option<Epoch>,
     pub(super) started: Instant,
     pub(super) pace: ReadPace,
-    pub(super) sessions: PeerSessions,
 }
 
 impl Feed {
     pub fn new(archiver: Arc<Archiver>, genesis: &Genesis, bytes_per_s: u64, share_of: ShareOf) -> Self {
         let (ledger, epoch) = (genesis.ledger.id, genesis.epoch);
         let only_epoch = (epoch == 0).then(|| Epoch::first(genesis.shards.iter().map(|it| it.range)));
-        let (pace, sessions) = (ReadPace::new(bytes_per_s, share_of), PeerSessions::default());
-        Self { archiver, ledger, epoch, only_epoch, started: Instant::now(), pace, sessions }
+        let pace = ReadPace::new(bytes_per_s, share_of);
+        Self { archiver, ledger, epoch, only_epoch, started: Instant::now(), pace }
     }
 
     /// The bytes that have been read from each source.

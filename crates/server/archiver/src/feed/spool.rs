@@ -9,7 +9,6 @@ use tokio::time::timeout;
 use tollgate_archive::{Record, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
-use tollgate_mesh::CallSession;
 use tollgate_topology::{GroupId, NodeId};
 
 use super::pace::{PacedRead, READ_BYTES, RecordSource};
@@ -138,21 +137,9 @@ pub(super) async fn read_at(
 }
 
 async fn call(feed: &Feed, peer: NodeId, call: ArchiveCall) -> Option<impl Deref<Target = [u8]>> {
-    let Peers { identity, from, encode } = &feed.archiver.peers;
-    let request = encode(call);
-    let call = async {
-        let mut session = match feed.sessions.take(peer) {
-            Some(session) => session,
-            None => {
-                let address = feed.archiver.view.borrow().node(peer)?.profile.peer_address.clone();
-                CallSession::open(identity, *from, &address).await.ok()?
-            }
-        };
-        let answer = session.call(&request).await.ok()?;
-        feed.sessions.put(peer, session);
-        Some(answer)
-    };
-    timeout(ANSWER_WITHIN, call).await.ok()?
+    let Peers { caller, encode } = &feed.archiver.peers;
+    let address = feed.archiver.view.borrow().node(peer)?.profile.peer_address.clone();
+    timeout(ANSWER_WITHIN, caller.call(&address, &encode(call))).await.ok()?.ok()
 }
 
 pub(super) fn size_of_records(records: &[Record]) -> usize {

@@ -1,5 +1,6 @@
 //! Real meshes on loopback sockets.
 
+mod calls;
 mod channels;
 mod cluster;
 mod flood;

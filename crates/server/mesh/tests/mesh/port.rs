@@ -147,10 +147,12 @@ async fn another_format_is_told_so() {
 #[tokio::test]
 async fn a_newer_build_that_still_has_this_format_is_answered() {
     let (authority, [node]) = cluster(MeshRouting::Direct).await;
-    let (shown, mut opening) = (credentials(&authority, "newer"), call_opening(FORMAT));
-    let usual = reply_to(&opening, &node, &authority, Some(&shown)).await;
-    opening[2..4].copy_from_slice(&(FORMAT + 1).to_le_bytes());
-    assert_eq!(reply_to(&opening, &node, &authority, Some(&shown)).await, usual);
+    let (shown, usual) = (credentials(&authority, "newer"), call_opening(FORMAT));
+    let mut newer = usual.clone();
+    newer[2..4].copy_from_slice(&(FORMAT + 1).to_le_bytes());
+    let ask = |opening| reply_to(opening, &node, &authority, Some(&shown));
+    let (to_usual, to_newer) = tokio::join!(ask(&usual), ask(&newer));
+    assert_eq!(to_newer, to_usual);
 }
 
 #[tokio::test]
