@@ -24,6 +24,15 @@ Normally the view has told it everything, and one question is enough. Two differ
 
 `revoke` used to wait its 5 s while the shards were still logging. That was enough for a lease from the voters, but not for this one.
 
+## Whom a late node asks
+
+At first a late node asked four more shards every 250 ms, in turn. In a slow cluster every node is late, so each soon dialled every leader, and the handshakes made it slower:
+120 local nodes formed in 57 s with credentials, and in 7 without.
+
+It now asks shards of which it has a replica, or to whose leaders it has a link. Its pause grows from 250 ms to a second. Asking those alone would leave a node without a lease
+if they were all down, or if it had none. So it also asks one other after a second, and then at pauses that double up to 4 s. That is about 15 such questions in an unanswered minute, where there were up to 960.
+The price is that a node which reaches only a few distant shards of many takes longer to find one.
+
 ## What is left
 
 - While no shard can commit, as when two witnesses are down, an operator most needs alarms and `witness abandon`. So the operator's routes also take the older lease, from a majority of the directory's running voters. No witness confirms that one, so it can be misled if those voters' disks go back.

@@ -227,6 +227,11 @@ impl Mesh {
         Some(started + timetable.next(stop, after.saturating_duration_since(started)))
     }
 
+    /// Whether a direct link to this node is up.
+    pub fn has_link(&self, node: NodeId) -> bool {
+        self.hub.peer_table().peers.get(&node).is_some_and(|it| it.has_link())
+    }
+
     pub fn stats(&self) -> MeshStats {
         self.hub.stats()
     }

@@ -244,7 +244,7 @@ impl<'a> Parts<'a> {
             mesh.clone(),
         ));
         if config.secure {
-            tokio::spawn(crate::lease::keep(access.clone(), lanes.clone(), view.subscribe()));
+            tokio::spawn(crate::lease::keep(self.id, access.clone(), lanes.clone(), self.mesh.clone()));
             tokio::spawn(crate::tokens::finish_revocations(self.id, access.clone()));
             tokio::spawn(voters::follow_voters(peer_views.clone()));
         }

@@ -4,6 +4,8 @@
 //! once a second, and serves tokens only for [`LEASE`] from when it asked. The shard's witnesses confirm that read, so no old
 //! disk can hide a revocation. It needs no directory, and a node that reaches no shard has no payment to make anyway.
 //!
+//! A node that is late asks the shards that it has links to, ever less often. Dials would slow a slow cluster further.
+//!
 //! A machine that is paused with its clocks wakes with its lease. So whole payments are shown only after [`renew_now`].
 
 use std::collections::BTreeSet;
@@ -14,13 +16,13 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_directory::View;
 use tollgate_lane::{Op, Read, ShardReply, Tally};
+use tollgate_mesh::Mesh;
 use tollgate_payment::PaymentId;
 use tollgate_process::Stopwatch;
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, NodeId, Route};
 
 use crate::lanes::Lanes;
 use crate::tokens::Access;
@@ -28,8 +30,12 @@ use crate::tokens::Access;
 pub const LEASE: Duration = Duration::from_secs(5);
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(250);
-/// How many other shards are asked at each tick while the last one is silent. A question ends within seconds.
+/// How many other shards are asked at a time while the last one is silent. A question ends within seconds.
 const OTHERS_AT_ONCE: usize = 4;
+/// The pause between those rounds is a quarter of the time that the node has been late, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// All the shards that it has links to may be down. So it also asks one other, with pauses that double within these bounds.
+const DIAL_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// How many questions one renewal has open, while it looks for the revocations that this node lacks.
 const QUESTIONS_AT_ONCE: usize = 64;
 /// While a request waits for a renewal, one more shard is asked so often, and the request gives up after so long.
@@ -42,6 +48,8 @@ pub struct Lease {
     last: Mutex<Option<(Stopwatch, u32)>>,
     /// The banned clients that shards are known to have logged. The view may ban more, such as those from before an upgrade.
     logged: Mutex<BTreeSet<ClientId>>,
+    /// The shards as they were when the node last asked.
+    shards: Mutex<Shards>,
     /// Held by the request that is renewing. Those that queue behind it share the next renewal.
     renewing: tokio::sync::Mutex<()>,
 }
@@ -60,22 +68,73 @@ impl Lease {
     }
 }
 
-pub async fn keep(access: Arc<Access>, lanes: Lanes, view: watch::Receiver<Arc<View>>) {
-    let mut next = rand::random::<u32>() as usize;
+/// A prefix of each shard.
+#[derive(Default)]
+struct Shards {
+    /// This node has a replica of these, or a link to their leaders.
+    near: Vec<u32>,
+    far: Vec<u32>,
+}
+
+impl Shards {
+    fn of(view: &View, me: NodeId, mesh: &Mesh) -> Self {
+        let is_near = |route: &&Route| {
+            route.membership.nodes().any(|it| it == me) || route.leader.is_some_and(|it| mesh.has_link(it))
+        };
+        let (near, far): (Vec<_>, Vec<_>) = view.shards.routes().iter().partition(is_near);
+        let [near, far] = [near, far].map(|routes| routes.iter().map(|it| it.range.first).collect());
+        Self { near, far }
+    }
+
+    fn any(&self) -> Option<u32> {
+        self.near.choose(&mut rand::rng()).or_else(|| self.far.choose(&mut rand::rng())).copied()
+    }
+}
+
+/// The search for one renewal. Its times count from when that became due.
+#[derive(Default)]
+struct Search {
+    next_round: Duration,
+    next_dial: Duration,
+}
+
+impl Search {
+    /// The shards to ask in the round that is due. The `last` one that answered has the first two rounds to itself.
+    fn round(&mut self, late: Duration, last: Option<u32>, shards: &Shards) -> Vec<u32> {
+        self.next_round = late + (late / 4).clamp(TICK, LONGEST_PAUSE);
+        let (mut asked, random) = (Vec::from_iter(last), &mut rand::rng());
+        if last.is_some() && late < 2 * TICK {
+            return asked;
+        }
+        asked.extend(shards.near.sample(random, OTHERS_AT_ONCE));
+        let [least, longest] = DIAL_PAUSES;
+        if late >= self.next_dial && (late >= least || shards.near.is_empty()) {
+            self.next_dial = late + late.clamp(least, longest);
+            asked.extend(shards.far.choose(random));
+        }
+        asked
+    }
+}
+
+pub async fn keep(me: NodeId, access: Arc<Access>, lanes: Lanes, mesh: Arc<Mesh>) {
+    let (mut search, mut late, mut renewed) = (Search::default(), Duration::ZERO, None);
     loop {
         let last = *access.lease.last.lock();
-        let age = last.map_or(Duration::MAX, |(asked, _)| asked.elapsed());
-        let mut prefixes = Vec::from_iter(last.filter(|_| age >= RENEW_AFTER).map(|(_, at)| at));
-        if age >= RENEW_AFTER + 2 * TICK {
-            let view = view.borrow();
-            let shards = view.shards.routes();
-            let others = (0..OTHERS_AT_ONCE.min(shards.len())).map(|it| &shards[(next + it) % shards.len()]);
-            prefixes.extend(others.map(|it| it.range.first));
-            next += OTHERS_AT_ONCE;
+        let is_fresh = last.is_some_and(|(asked, _)| asked.elapsed() < RENEW_AFTER);
+        if std::mem::replace(&mut renewed, last) != last || is_fresh {
+            (search, late) = Default::default();
         }
-        for at in prefixes {
-            let (access, lanes) = (access.clone(), lanes.clone());
-            tokio::spawn(async move { renew(&access, &lanes, at).await });
+        if !is_fresh {
+            if late >= search.next_round {
+                let view = access.confirmation.view.borrow().clone();
+                let shards = Shards::of(&view, me, &mesh);
+                for at in search.round(late, last.map(|(_, at)| at), &shards) {
+                    let (access, lanes) = (access.clone(), lanes.clone());
+                    tokio::spawn(async move { renew(&access, &lanes, at).await });
+                }
+                *access.lease.shards.lock() = shards;
+            }
+            late += TICK;
         }
         sleep(TICK).await;
     }
@@ -91,10 +150,7 @@ pub async fn renew_now(access: &Access, lanes: &Lanes) -> bool {
         if last.is_some_and(|(asked, _)| asked > called) {
             return;
         }
-        let any_shard = || {
-            let view = access.confirmation.view.borrow();
-            view.shards.routes().choose(&mut rand::rng()).map_or(0, |it| it.range.first)
-        };
+        let any_shard = || access.lease.shards.lock().any().unwrap_or(0);
         let (mut renewals, mut next) = (FuturesUnordered::new(), last.map(|(_, prefix)| prefix));
         loop {
             renewals.push(renew(access, lanes, next.take().unwrap_or_else(any_shard)));
@@ -166,6 +222,35 @@ mod tests {
     use std::cell::{Cell, RefCell};
 
     use super::*;
+
+    /// What a node asks in each tick of a minute in which no shard answers. It has links to the first `near` of 240 shards.
+    fn unanswered_minute(near: u32, last: Option<u32>) -> Vec<Vec<u32>> {
+        let (shards, mut search) =
+            (Shards { near: (0..near).collect(), far: (near..240).collect() }, Search::default());
+        let tick =
+            |late| if late >= search.next_round { search.round(late, last, &shards) } else { Vec::new() };
+        (0..240).map(|it| TICK * it).map(tick).collect()
+    }
+
+    #[test]
+    fn a_late_node_dials_one_shard_in_four_seconds_and_asks_the_others_ever_less_often() {
+        for (near, last) in [(12, Some(0)), (12, None), (0, None)] {
+            let ticks = unanswered_minute(near, last);
+            let dials = |ticks: &[Vec<u32>]| ticks.iter().flatten().filter(|&&it| it >= near).count();
+            assert!((14..=18).contains(&dials(&ticks)), "{} dials", dials(&ticks));
+            assert!(ticks.windows(16).skip(40).all(|it| dials(it) == 1));
+            assert!(ticks[40..].iter().filter(|it| !it.is_empty()).count() <= 50);
+            assert!(!ticks[0].is_empty() && dials(&ticks[..4]) == usize::from(near == 0));
+        }
+    }
+
+    #[test]
+    fn a_node_whose_last_shard_falls_silent_asks_many_others_before_its_lease_ends() {
+        let ticks = unanswered_minute(12, Some(0));
+        assert_eq!(ticks[..2], [[0], [0]]);
+        let in_time = ticks[..(LEASE - RENEW_AFTER).div_duration_f32(TICK) as usize].concat();
+        assert!(in_time.len() > 30 && in_time.iter().filter(|&&it| it >= 12).count() == 2, "{in_time:?}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn revocations_that_no_shard_has_logged_do_not_outlast_the_lease() {
