@@ -74,6 +74,7 @@
 - [The index](index.md)
 - [An invoice is a reference](invoices.md)
 - [Replacing the issuer](issuer-rotation.md)
+- [Calls keep their connections](kept-connections.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)
 - [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)

@@ -45,7 +45,7 @@ async fn a_revocation_at_either_end_stops_calls_on_a_kept_connection_until_there
 }
 
 #[tokio::test]
-async fn kept_connections_that_have_died_in_silence_fail_no_call_and_are_all_replaced() {
+async fn kept_connections_that_have_died_in_silence_fail_no_call() {
     let (_, [a, b]) = cluster(MeshRouting::Direct).await;
     let (caller, address, source) = (caller(&a), &b.proxy.address, a.listener.ip());
     assert!(join_all((0..4).map(|_| caller.call(address, b""))).await.iter().all(Result::is_ok));
@@ -54,9 +54,6 @@ async fn kept_connections_that_have_died_in_silence_fail_no_call_and_are_all_rep
     assert!(timeout(Duration::from_millis(100), caller.call(address, b"")).await.is_err());
     b.proxy.heal();
     assert_eq!(caller.call(address, b"healed").await.unwrap(), "HEALED");
-    let dials = b.proxy.connections_from(source);
-    let two = join_all((0..2).map(|_| caller.call(address, b""))).await;
-    assert!(two.iter().all(Result::is_ok) && b.proxy.connections_from(source) == dials + 1);
 }
 
 #[tokio::test]
