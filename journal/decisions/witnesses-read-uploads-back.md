@@ -31,4 +31,7 @@ One vote for each zone was our first guess, and by itself it did not pass the te
 So the third now has as long again to dissent, and at least 100 ms from the question. After a dissent every witness is asked, and each zone votes as most of its witnesses do.
 Waiting for the third without a limit would have cost each upload 4 s beside a dead zone.
 
+At first a tie let an upload count. A tester (a model) then put the nodes and one witness on clones and killed a second, and a payment was dropped into the clones although the third missed it.
+That looks just like one wrong witness beside a dead one, so both now wait: a tie trims nothing.
+
 Witnesses are now asked in a random order. The first three used to answer every node's checks.

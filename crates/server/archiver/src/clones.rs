@@ -134,7 +134,8 @@ pub(crate) async fn ask_witnesses(
     archive.denial.note(store, tally)
 }
 
-/// It fails if the witnesses miss these files in all of their stores. If they cannot tell, the last check stands.
+/// It fails if as many votes miss these files as find them, since either side of a tie may have the clones. If no witness can tell,
+/// the last check stands.
 pub(crate) async fn read_back(archiver: &Archiver, written: Written) -> Result<(), Error> {
     if archiver.archive.discards() || !archiver.view.borrow().format.uses(27) {
         return Ok(());
@@ -143,7 +144,7 @@ pub(crate) async fn read_back(archiver: &Archiver, written: Written) -> Result<(
     let cluster = ClusterId { ledger: any.ledger(), epoch: any.epoch().number };
     let store = rand::random_range(0..archiver.archive.locations.len());
     let Tally { seeing, blind, .. } = ask(archiver, cluster, store, Sought::Written(written)).await;
-    if blind > seeing { Err(Error::UnseenByWitnesses) } else { Ok(()) }
+    if blind >= seeing.max(1) { Err(Error::UnseenByWitnesses) } else { Ok(()) }
 }
 
 async fn ask(archiver: &Archiver, cluster: ClusterId, store: usize, sought: Sought) -> Tally {

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
+use tollgate_admin::AlarmKind;
 use tollgate_archive::names;
-use tollgate_local::Spec;
+use tollgate_local::{LocalNode, Spec};
 use tollgate_payment::Draft;
 
 use crate::archive::{spec, tables};
@@ -349,6 +350,33 @@ async fn nothing_is_dropped_into_clones_of_both_stores() {
     cluster.coins(1).await;
     for node in 0..3 {
         cluster.own_alarm(node, "does not share its archive with the witnesses").await;
+    }
+
+    cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    assert_eq!(cluster.payments_in(&stores[0]).await, Some(1), "only the clones have it");
+}
+
+#[tokio::test]
+async fn nothing_is_dropped_into_clones_that_one_witness_uses_too_while_another_is_down() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let (stores, clones) = (cluster.local.archive_dirs(), cut_the_power_and_clone_the_stores(&mut cluster));
+    let restart_on = |process: &mut LocalNode, [first, second]: &[PathBuf; 2]| {
+        process.kill();
+        process.set("archive", first.display());
+        process.set("archive_mirrors", format!("[{second:?}]"));
+        process.start().unwrap();
+    };
+    restart_on(cluster.local.witness_mut(0), &clones);
+    cluster.local.start().await.unwrap();
+    cluster.wait_for_new_rosters().await;
+    cluster.local.witness_mut(2).kill();
+    cluster.local.kill_all();
+    cluster.local.nodes_mut().iter_mut().for_each(|node| restart_on(node, &clones));
+    cluster.coins(1).await;
+    tokio::select! {
+        () = cluster.wait_for_alarm(AlarmKind::ArchiveUnusable, "does not share its archive with the witnesses") => {}
+        () = cluster.wait_until_archived() => panic!("only the clones have it"),
     }
 
     cluster.mount(&[0, 1, 2], &stores).await;
