@@ -24,12 +24,14 @@ For the third, the replica hashes its spool a page at a time, on the archive's t
 | That it has applied less than the asker, or has stopped for a fork | Says nothing. |
 | That its own stream ends earlier | Denies it. |
 | That position in its spool | Hashes its spool up to there, and compares. |
-| That position before its spool | Reads and checks the one segment that has it, and compares. If it cannot, it says nothing, and logs a warning. |
+| That position before its spool | Reads and checks the one segment that has it, and compares. If it cannot, it says nothing, and raises an alarm. |
 
 A replica that is denied stops as for any other fork. The doubt arises when a snapshot is complete, since the lineage comes with it. The snapshot is kept for 5 s and then dropped, so that other groups can fetch. No new one is fetched until the answer has come.
 
 **What waits for the archive** is a replica that meets neither of the first two conditions, and whose end the shard has trimmed. It does not catch up, and is not deleted. Its node takes no new replica of that shard, and a group that needs it for a majority waits too.
 A new replica has no state, so a repair onto another node never waits. If the segment is lost in every store, the replica may indeed have the only copy, and waits until an operator starts its node empty.
+
+**A disk from before the raise** has format 26 in its view. Its node once finished a snapshot before the directory had told it of format 27, and so compared nothing: a tester (a model) saw that at the second try, with the directory's third voter down. An offer now says that its sender settles doubts.
 
 The directory has no payments, and is judged by its lineage alone. Entries that a replica has stored and not applied are not compared either, since it cannot tell them from those of a deposed leader.
 

@@ -39,9 +39,11 @@ async fn find(archiver: &Archiver, group: GroupId, source: CursorSource) -> Opti
         CursorSource::Archive(theirs) => {
             let _permit = archiver.archive_searches.acquire().await.ok()?;
             let found = archiver.archive.stores.cursor_like(&theirs).await;
-            if !matches!(found, Ok(Some(_))) {
-                tracing::warn!(%group, error = ?found.as_ref().err(), "a replica waits for the archive, to compare its payments");
-            }
+            let why_not = match &found {
+                Ok(cursor) => cursor.is_none().then(|| "no store has that segment".into()),
+                Err(error) => Some(error.to_string()),
+            };
+            archiver.archive.health.note_comparison(group, why_not);
             found.ok()?
         }
     }

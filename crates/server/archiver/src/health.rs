@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_WHILE_STOPPED: Duration = Duration::from_secs(3);
 /// A record is late once it has waited this much longer than the interval between uploads.
 const LATE_AFTER: Duration = Duration::from_secs(20);
+/// A replica that has stopped asking for a comparison may be gone, so a failed one is forgotten after this long.
+const COMPARISON_LAPSES_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct ArchiveHealth(Mutex<HealthRecord>);
@@ -29,6 +31,8 @@ struct HealthRecord {
     troubles: BTreeMap<Work, Trouble>,
     /// By shard and store, since when a [check](crate::cold_start) has waited, and why.
     awaited: BTreeMap<(GroupId, usize), (Instant, String)>,
+    /// By shard, when the archive last failed a replica that [compares its payments](crate::cursors), and why.
+    comparisons: BTreeMap<GroupId, (Instant, String)>,
     /// The latest read that failed in a way that does not pass by itself.
     failed_read: Option<FailedRead>,
     /// What is wrong with a file that this node has read back, until that file is restored.
@@ -226,6 +230,12 @@ impl ArchiveHealth {
         self.0.lock().awaited.retain(|&(shard, _), _| shard != group);
     }
 
+    pub(super) fn note_comparison(&self, group: GroupId, why_not: Option<String>) {
+        let comparisons = &mut self.0.lock().comparisons;
+        comparisons.remove(&group);
+        comparisons.extend(why_not.map(|why| (group, (Instant::now(), why))));
+    }
+
     /// At most one of each kind, however many shards it concerns.
     pub fn alarms(&self, me: &str, settings: &ArchiverSettings, replicas: &[ReplicaStats]) -> Vec<Alarm> {
         let mut alarms = Vec::new();
@@ -243,6 +253,13 @@ impl ArchiveHealth {
         } else if let Some(why) = lost_file.filter(|_| self.is_connected()) {
             let message = format!("{me} cannot read back an archived file: {why}. Restore it from a backup");
             raise(AlarmKind::ArchiveDamaged, None, message);
+        }
+        self.0.lock().comparisons.retain(|_, (failed, _)| failed.elapsed() < COMPARISON_LAPSES_AFTER);
+        if let Some((&group, (_, why))) = self.0.lock().comparisons.first_key_value() {
+            let message = format!(
+                "a replica of shard {group} keeps its old state until {me} can compare its payments with the archive: {why}"
+            );
+            raise(AlarmKind::UnderReplicated, Some(group), message);
         }
         let failed_read = self.failed_read();
         let unread_s = self

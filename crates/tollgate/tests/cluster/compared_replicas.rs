@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use tollgate_admin::AlarmKind;
+
 use crate::archive::{copy, spec};
 use crate::backups::backup_of;
 use crate::support::{TestCluster, eventually};
@@ -34,7 +36,14 @@ async fn an_old_disk_is_compared_with_a_spool_in_an_outage_and_later_with_the_ar
         node.kill();
         fs::remove_dir_all(node.data_dir()).unwrap();
         copy(&backup_of(node), &node.data_dir());
+        if returns == 2 {
+            stores.iter().for_each(|it| fs::rename(it, it.with_extension("away")).unwrap());
+        }
         node.start().unwrap();
+        if returns == 2 {
+            cluster.wait_for_alarm(AlarmKind::UnderReplicated, "compare its payments with the archive").await;
+            stores.iter().for_each(|it| fs::rename(it.with_extension("away"), it).unwrap());
+        }
         let has_caught_up = async || {
             let log = fs::read_to_string(cluster.local.node(2).log_path()).unwrap();
             let after = log.split("comparing this replica's payments").nth(returns)?;

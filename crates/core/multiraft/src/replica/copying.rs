@@ -6,7 +6,7 @@ use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
 
-use super::doubt::DOUBT_FORMAT;
+use super::doubt::{DOUBT_FORMAT, SETTLES_DOUBTS};
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
 use crate::StateMachine;
@@ -120,14 +120,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub(super) fn prepare_offer(&mut self, now: Now, offer: &mut Message) {
+    pub(super) fn prepare_offer(&mut self, now: Now, format: ClusterFormat, offer: &mut Message) {
         let to = ReplicaId::from_raft(offer.to);
         if !self.raft.store().checkpoint_wanted.get() {
             self.checkpoints.retain_if_reading(to, now);
         }
-        if self.waits_for_snapshot_of(now, to) {
-            offer.context = URGENT.into();
-        }
+        let flags = [
+            self.waits_for_snapshot_of(now, to).then_some(URGENT),
+            format.uses(DOUBT_FORMAT).then_some(SETTLES_DOUBTS),
+        ];
+        offer.context = flags.into_iter().flatten().collect();
     }
 
     /// Returns whether to give Raft the offer, which it answers by acknowledging what the log has already.
@@ -137,7 +139,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         offer: &Message,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) -> bool {
-        let (header, is_urgent) = (CheckpointHeader::offered_in(offer), offer.context == URGENT);
+        let (header, is_urgent) = (CheckpointHeader::offered_in(offer), offer.context.contains(&URGENT));
+        if offer.context.contains(&SETTLES_DOUBTS) {
+            io.format = io.format.merge(ClusterFormat::at(DOUBT_FORMAT));
+        }
         if offer.term > self.raft.term() {
             // Whoever learns of a commit must have reached the term that made it.
             self.raft.step_down(offer.term);

@@ -16,6 +16,9 @@ use crate::lineage::HistoryEnd;
 
 /// The first format in which doubts can be settled.
 pub(crate) const DOUBT_FORMAT: u16 = 27;
+/// The `context` of an offer has this byte once that format is in use. A node on a disk from before the raise may finish a snapshot
+/// before the directory has told it.
+pub(super) const SETTLES_DOUBTS: u8 = b'?';
 
 /// Does the replica on `member` have all that this one has, with so many entries applied?
 #[derive(Debug, Clone, Copy, PartialEq)]

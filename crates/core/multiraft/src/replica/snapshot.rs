@@ -25,8 +25,8 @@ use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH
 /// How many pieces of an urgent snapshot may be on their way or unwritten. Any other snapshot has one at a time.
 /// More would hold up the heartbeats that share a slow link with them.
 const URGENT_WINDOW: usize = 4;
-/// The `context` of an urgent offer.
-pub(crate) const URGENT: &[u8] = b"!";
+/// The `context` of an urgent offer has this byte.
+pub(crate) const URGENT: u8 = b'!';
 
 /// Fetches a replica's snapshots, one at a time.
 pub(crate) struct Fetcher<M, D> {

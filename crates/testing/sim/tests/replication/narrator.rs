@@ -40,7 +40,7 @@ impl Narrator {
     pub fn new(seed: u64, tick_ms: u64) -> Self {
         let tuning = ReplicaTuning { tick: Duration::from_millis(tick_ms), ..ReplicaTuning::default() };
         let (stopped, stopped_witnesses, backups, isolated, events) = Default::default();
-        let layout = Layout { founders: 3, nodes: 3, tuning };
+        let layout = Layout { founders: 3, nodes: 3, tuning, format: tollgate_topology::FORMAT };
         let cluster = Cluster::form_as(layout.clone(), seed);
         Self { cluster, layout, seed, stopped, stopped_witnesses, backups, isolated, events }
     }

@@ -47,7 +47,7 @@ pub struct Cluster {
     pub exited: Vec<(Name, DiskImage)>,
     /// As the archive's notes have them.
     pub abandonments: Vec<Abandonment>,
-    layout: Layout,
+    pub layout: Layout,
     last_start: u64,
 }
 
@@ -58,7 +58,10 @@ impl Cluster {
     }
 
     pub fn form_with(founders: u8, tuning: ReplicaTuning) -> Self {
-        Self::form_as(Layout { founders, nodes: u32::from(founders) + 1, tuning }, 0)
+        Self::form_as(
+            Layout { founders, nodes: u32::from(founders) + 1, tuning, format: tollgate_topology::FORMAT },
+            0,
+        )
     }
 
     /// The seed chooses the timeouts.

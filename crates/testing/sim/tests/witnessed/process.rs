@@ -5,7 +5,7 @@ use std::{iter, time::Duration};
 use tollgate_multiraft::{Doubt, FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
-    ClusterFormat, FORMAT, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
+    ClusterFormat, GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route,
 };
 use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIns, WitnessId};
 
@@ -51,6 +51,8 @@ pub struct Layout {
     pub founders: u8,
     pub nodes: u32,
     pub tuning: ReplicaTuning,
+    /// The format in the view that a process starts with.
+    pub format: u16,
 }
 
 /// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
@@ -74,7 +76,7 @@ pub struct Process {
 
 impl Process {
     pub fn resume(mut memory: Memory) -> Self {
-        let (Layout { founders, nodes, tuning }, node) = (memory.layout.clone(), memory.node);
+        let (Layout { founders, nodes, tuning, format }, node) = (memory.layout.clone(), memory.node);
         let disk = SimDisk { drive: Default::default(), lane: 0, lanes: 1 };
         disk.drive.borrow_mut().restore(memory.image.clone());
         let membership = Membership::founding((1..=founders.into()).map(NodeId));
@@ -91,7 +93,7 @@ impl Process {
             Replay::run_in_turn,
         )
         .unwrap();
-        host.set_format(ClusterFormat::at(FORMAT));
+        host.set_format(ClusterFormat::at(format));
         host.set_non_members((1..=nodes).map(NodeId).filter(|&other| other != node).collect());
         let inputs = std::mem::take(&mut memory.inputs);
         let mut process = Self { memory, host, disk, is_paused: false, hangs: [false; 2], now: Now::ZERO };

@@ -21,7 +21,7 @@ const LONG_WORD_BYTES: usize = 1000;
 /// Eight long words make a checkpoint due.
 fn form(nodes: u32) -> Cluster {
     let tuning = ReplicaTuning { min_checkpoint_log_bytes: 8 * LONG_WORD_BYTES as u64, ..Default::default() };
-    Cluster::form_as(Layout { founders: 3, nodes, tuning }, 0)
+    Cluster::form_as(Layout { founders: 3, nodes, tuning, format: tollgate_topology::FORMAT }, 0)
 }
 
 fn long_word() -> String {

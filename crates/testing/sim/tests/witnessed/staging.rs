@@ -12,7 +12,10 @@ pub const UPPER: GroupId = GroupId::shard(1 << 31, 0);
 impl Cluster {
     /// Like [`Self::form`], with this many nodes in all.
     pub fn form_among(nodes: u32) -> Self {
-        Self::form_as(Layout { founders: 3, nodes, tuning: Default::default() }, 0)
+        Self::form_as(
+            Layout { founders: 3, nodes, tuning: Default::default(), format: tollgate_topology::FORMAT },
+            0,
+        )
     }
 
     #[track_caller]

@@ -171,6 +171,17 @@ fn nor_does_it_replace_an_absent_replica_that_came_back_only_for_a_moment() {
 }
 
 #[test]
+fn such_a_replica_is_kept_though_it_has_not_heard_that_the_format_was_raised() {
+    let mut cluster = lose_a_short_return();
+    cluster.layout.format = 26;
+    cluster.restart('c');
+    assert_kept_at_c(&cluster, false);
+    cluster.heal();
+    cluster.run(10.0);
+    assert_kept_at_c(&cluster, true);
+}
+
+#[test]
 fn such_a_replica_waits_until_it_can_be_compared_even_if_it_is_removed() {
     for is_removed in [false, true] {
         let mut cluster = lose_a_short_return();
