@@ -142,7 +142,8 @@ def test_a_sweep_yields_every_link_before_one_that_cannot_be_built(cluster: Clus
 def test_a_doubt_gives_the_reason_that_a_node_gave(cluster: Cluster) -> None:
     """A node holds an orphan for two seconds, so the deadline cuts the last try short."""
     client = cluster.client(deadline_s=7)
-    orphan = Payment.transfer(MINTS[0].payment.coins, [Output(ALICE.public, 1)]).sign(client.ledger, ALICE)
+    unsent = Payment.mint([Output(ALICE.public, 1)])
+    orphan = Payment.transfer(unsent.coins, [Output(ALICE.public, 1)]).sign(client.ledger, ALICE)
     with pytest.raises(InDoubt, match="parent_unseen") as doubt:
         client.submit(orphan)
     assert doubt.value.code == "parent_unseen"
