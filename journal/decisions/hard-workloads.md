@@ -44,4 +44,4 @@ In the second run, payments lasted 4 s, and 220,665 expired. No answer was wrong
 - The usual status queries concern payments that were planned in the last second. Under overload none of those is acked yet, so those queries checked only old mints. `status_at_ack` closes that gap.
 - We first planned for 800 connections from one machine to a node, which takes 1,023. But a client opens further links beside one that is slow to open. Nodes then had over 1,200, and once even the audit was shut out. We now plan for 400.
 - That is no cure on a starved machine. There, 2,000 small clients left live nodes 4,242 times, held about 900 connections to each, and had not got their answers a minute after a load of 3 s had ended. The calm clients beside them were all answered.
-  The test of `after-outage` first required every payment to be answered, and failed for this reason. It now requires that of all groups but the small clients. We did not separate the cost of handshakes from the limit on one address, which clients on many machines would not meet.
+  That was [a storm of reconnecting](../fixed-bugs/reconnect-storm.md), which is fixed.

@@ -11,6 +11,9 @@
 //!   places of clients that have a credential. Unless a new connection's address has fewer, it displaces only a
 //!   connection that has had time for its handshake. Otherwise many clients that kept reconnecting would displace each
 //!   other before any handshake finished.
+//!
+//! An address's connections that have begun go before those that have not, and of those the newest goes first. If they all
+//! took turns, a crowd's handshakes would advance together, and every one would be given up just before its end.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -62,8 +65,35 @@ struct ClientNetwork {
     /// A connection must hold this lock before it waits for the pool's turn, so a network with many connections gets no
     /// more turns than a network with one.
     turn: Arc<FairMutex<()>>,
+    entrance: Arc<Entrance>,
     /// Each connection's arrival time and the token that closes it, oldest first.
     connections: BTreeMap<u64, (Instant, CancellationToken)>,
+}
+
+/// Lets one connection at a time wait for a turn in which to read its first bytes. The last to ask goes first.
+struct Entrance(Notify);
+
+struct Entering<'a>(&'a Entrance);
+
+impl Default for Entrance {
+    fn default() -> Self {
+        let free = Notify::new();
+        free.notify_one();
+        Self(free)
+    }
+}
+
+impl Entrance {
+    async fn enter(&self) -> Entering<'_> {
+        self.0.notified().await;
+        Entering(self)
+    }
+}
+
+impl Drop for Entering<'_> {
+    fn drop(&mut self) {
+        self.0.0.notify_last();
+    }
 }
 
 /// What one connection has used. None of its limits apply once it is [lifted](Self::lift).
@@ -72,6 +102,7 @@ pub(crate) struct Allowance {
     network: IpAddr,
     number: u64,
     network_turn: Arc<FairMutex<()>>,
+    entrance: Arc<Entrance>,
     is_lifted: AtomicBool,
     requests: AtomicUsize,
     bytes: AtomicUsize,
@@ -125,13 +156,14 @@ impl AnonymousPool {
         members.count += 1;
         members.admitted += 1;
         let (number, dropped) = (members.admitted, CancellationToken::new());
-        let ClientNetwork { turn, connections } = members.by_network.entry(network).or_default();
+        let ClientNetwork { turn, entrance, connections } = members.by_network.entry(network).or_default();
         connections.insert(number, (Instant::now(), dropped.clone()));
         Some(Arc::new(Allowance {
             pool: self.clone(),
             network,
             number,
             network_turn: turn.clone(),
+            entrance: entrance.clone(),
             is_lifted: false.into(),
             requests: 0.into(),
             bytes: 0.into(),
@@ -214,6 +246,8 @@ impl Allowance {
         let wakeup = Arc::new(Wakeup::default());
         let waker = Waker::from(wakeup.clone());
         while !self.is_lifted() {
+            let entering =
+                if self.bytes.load(Relaxed) == 0 { Some(self.entrance.enter().await) } else { None };
             let network_turn = self.network_turn.lock().await;
             let mut worked = self.pool.turn.lock().await;
             if *worked >= WORK_BEFORE_REST {
@@ -230,7 +264,7 @@ impl Allowance {
             if has_ended {
                 return true;
             }
-            drop((worked, network_turn));
+            drop((worked, network_turn, entering));
             wakeup.0.notified().await;
         }
         false
@@ -359,6 +393,35 @@ mod tests {
         let (crowded, alone) = (crowded.load(Relaxed), alone.load(Relaxed));
         assert!(crowded <= alone + 2, "{crowded} turns against {alone}");
         assert!(began.elapsed().as_millis() as usize >= 4 * (crowded + alone - 1));
+    }
+
+    #[tokio::test]
+    async fn a_crowds_handshakes_finish_one_after_another_and_the_newest_first() {
+        let (pool, turns) = (AnonymousPool::new(100, Duration::MAX), Arc::new(Mutex::new(Vec::new())));
+        let handshake = |number: usize| {
+            let (allowance, turns) = (admit(&pool, "192.0.2.1"), turns.clone());
+            async move {
+                let work = poll_fn(|cx| {
+                    turns.lock().push(number);
+                    cx.waker().wake_by_ref();
+                    if allowance.bytes.fetch_add(1, Relaxed) < 3 { Poll::Pending } else { Poll::Ready(()) }
+                });
+                allowance.run(work).await
+            }
+        };
+        let held = pool.turn.lock().await;
+        let all = tokio::task::JoinSet::from_iter((0..50).map(handshake));
+        tokio::task::yield_now().await;
+        drop(held);
+        all.join_all().await;
+
+        let turns = turns.lock();
+        let span = |number| {
+            let is_its = |it: &usize| *it == number;
+            (turns.iter().position(is_its).unwrap(), turns.iter().rposition(is_its).unwrap())
+        };
+        assert!((0..50).map(span).all(|(first, last)| last - first < 20), "{turns:?}");
+        assert!(span(49).1 < span(1).0, "{turns:?}");
     }
 
     #[test]

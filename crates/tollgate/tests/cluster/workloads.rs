@@ -16,8 +16,7 @@ fn groups_of(workload: &str, flags: &str) -> Value {
     bench.args(["bench", "--json", "--workload", workload]).args(flags.split(' '));
     let mut figures = json_of(bench);
     assert_eq!(figures["audited"], true);
-    // On a starved machine the tills keep each other out with new connections, which is what that workload is to show.
-    for (name, group) in figures["groups"].as_object().unwrap().iter().filter(|(name, _)| *name != "tills") {
+    for (name, group) in figures["groups"].as_object().unwrap() {
         assert_eq!(group["unanswered"], 0, "{name}: {group}");
     }
     figures["groups"].take()

@@ -2,11 +2,12 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{convert::Infallible, pin::pin};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use tokio::sync::Notify;
+use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio::{runtime::Handle, task::JoinHandle};
 use tollgate_payment::{ClientRequest, ClientResponse};
@@ -20,6 +21,9 @@ const DOUBT_AFTER: Duration = Duration::from_millis(100);
 /// That request may take this long, plus two round trips.
 const SIGN_OF_LIFE_WITHIN: Duration = Duration::from_millis(150);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// A process may have thousands of clients. If they all made handshakes at once, none would end in time, and the links that
+/// are up would seem dead too.
+const OPENING_AT_ONCE: usize = 4;
 
 pub(super) type Batch = Vec<(Tag, ClientRequest<Bytes>)>;
 
@@ -106,6 +110,14 @@ pub(crate) async fn open_stream(
     timeout(patience, open).await.unwrap_or_else(|_| Err(ConnectionError::silent()))
 }
 
+/// The turns to open a link to this endpoint, which all clients of the process share.
+fn openings_at(endpoint: &Endpoint) -> Arc<Semaphore> {
+    static BY_URL: Mutex<BTreeMap<String, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
+    let mut by_url = BY_URL.lock();
+    by_url.retain(|_, turns| Arc::strong_count(turns) > 1);
+    by_url.entry(endpoint.url().into()).or_insert_with(|| Semaphore::new(OPENING_AT_ONCE).into()).clone()
+}
+
 /// The two halves of the stream run side by side, so that neither blocks the other.
 async fn run(
     endpoint: &Endpoint,
@@ -113,7 +125,9 @@ async fn run(
     mut to_send: UnboundedReceiver<Batch>,
     tell: &impl Fn(LinkEvent),
 ) -> Result<Infallible, ConnectionError> {
+    let turn = openings_at(endpoint).acquire_owned().await;
     let (liveness, requests, mut answers) = open_stream(endpoint, patience).await?;
+    drop(turn);
     tell(LinkEvent::Up);
     let (owed, has_sent) = (AtomicUsize::new(0), Notify::new());
     let send = async {

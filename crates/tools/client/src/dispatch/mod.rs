@@ -386,14 +386,16 @@ impl<P: Purpose> Dispatcher<P> {
             LinkEvent::Up => (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now()),
             LinkEvent::Answers { responses, .. } if responses.is_empty() => {}
             LinkEvent::Answers { at, slowness, responses } => {
-                (peer.heard_at, peer.failures, peer.silences) = (at, 0, 0);
+                (peer.heard_at, peer.failures, peer.silences, peer.is_unresponsive) = (at, 0, 0, false);
+                self.pool.failures = 0;
                 self.hear(endpoint, at, slowness, responses);
             }
             // The last endpoint is kept, since the fault may lie with this machine or with the whole network.
             LinkEvent::Unresponsive => {
-                if self.pool.is_balanced && self.pool.balancer.has_other_than(Instant::now(), endpoint) {
-                    self.time_out(endpoint);
-                }
+                let now = Instant::now();
+                peer.is_unresponsive |=
+                    self.pool.is_balanced && self.pool.balancer.has_other_than(now, endpoint);
+                self.tend_at = now;
             }
             LinkEvent::Ended(error) => self.fail(endpoint, error),
         }

@@ -8,12 +8,13 @@ use super::balancer::Balancer;
 use super::link::{Batch, Link, LinkEvent, LinkId};
 use super::router::{Candidate, Division, Router};
 use super::window::Window;
-use super::{KINDS, Kind, Policy};
+use super::{KINDS, Kind, Policy, backoff};
 use crate::Endpoint;
 
+/// After several failures in a row the pause is longer, so that thousands of clients do not keep a node busy with connecting.
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
 /// While no link is up, one that has been opening for this long may lead to a dead machine, so another is opened beside
-/// it. Each further set of links gets four times as long, since the nodes may just be busy with handshakes.
+/// it. Each further set of links, opening or failed, gets four times as long, since the nodes may just be busy with handshakes.
 const OPENS_WITHIN: Duration = Duration::from_millis(250);
 /// Every link is taken to have this many more open requests than it has, and the last one chosen to be this much
 /// cheaper. So a light client keeps to one endpoint, whose answers then share packets.
@@ -40,12 +41,16 @@ pub(super) struct Pool {
     runtime: Handle,
     events: UnboundedSender<(LinkId, LinkEvent)>,
     links_opened: u64,
+    /// How many links have failed since the last answer on any.
+    pub failures: usize,
 }
 
 /// What a client has at one endpoint.
 pub(super) struct Peer {
     pub link: Option<Link>,
     pub is_up: bool,
+    /// The link has given no sign of life, and no answer since.
+    pub is_unresponsive: bool,
     pub windows: [Window; KINDS],
     /// The batch that is being filled, and the size of its payments.
     pub outbox: (Batch, usize),
@@ -81,6 +86,7 @@ impl Pool {
         let peer = |_| Peer {
             link: None,
             is_up: false,
+            is_unresponsive: false,
             windows: Default::default(),
             outbox: Default::default(),
             heard_at: now,
@@ -100,11 +106,16 @@ impl Pool {
             runtime: Handle::current(),
             events,
             links_opened: 0,
+            failures: 0,
         }
     }
 
     pub fn up(&self) -> impl Iterator<Item = usize> {
         self.in_use.iter().copied().filter(|&it| self.peers[it].is_up)
+    }
+
+    fn has_responsive_link(&self) -> bool {
+        self.peers.iter().any(|it| it.is_up && !it.is_unresponsive)
     }
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
@@ -113,16 +124,16 @@ impl Pool {
         if self.fan_out() == 1 {
             self.balancer.review(now, &Vec::from_iter(self.up()));
         }
-        let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
-        let mut opening = 0;
+        let (has_link, links) = (self.has_responsive_link(), self.balancer.links());
+        let (mut opening, failed_before) = (0, self.failures.saturating_sub(1));
         let can_count_on = |it: usize| {
-            let Peer { link, is_up, failures, opens_at, .. } = &self.peers[it];
-            if *is_up || *failures > 0 {
-                return *is_up;
+            let Peer { link, is_up, is_unresponsive, failures, opens_at, .. } = &self.peers[it];
+            if *is_up || (link.is_none() && now < *opens_at) {
+                return *is_up && !is_unresponsive;
             }
-            let within = OPENS_WITHIN * 4_u32.pow((opening / links).min(2) as u32);
+            let within = OPENS_WITHIN * 4_u32.pow(((opening + failed_before) / links).min(2) as u32);
             opening += 1;
-            has_link || link.is_none() || now < *opens_at + within
+            (has_link && *failures == 0) || link.is_none() || now < *opens_at + within
         };
         self.in_use = self.balancer.wanted(now, can_count_on);
         for &position in &self.in_use {
@@ -136,12 +147,14 @@ impl Pool {
         }
         let is_short = self.up().count() < links;
         for (position, peer) in self.peers.iter_mut().enumerate() {
-            if peer.link.is_none() || self.in_use.contains(&position) {
+            // The order changes as rests end, which is no reason to waste a handshake.
+            let is_needed_soon = is_short && !peer.is_up;
+            if peer.link.is_none() || is_needed_soon || self.in_use.contains(&position) {
                 continue;
-            } else if is_short && peer.is_up && !self.balancer.is_shunned(now, position) {
+            } else if is_short && !self.balancer.is_shunned(now, position) {
                 self.in_use.push(position);
             } else if peer.oldest_open().is_none() {
-                (peer.link, peer.is_up) = (None, false);
+                (peer.link, peer.is_up, peer.is_unresponsive) = (None, false, false);
             }
         }
     }
@@ -174,19 +187,25 @@ impl Pool {
         self.in_use.iter().any(|&it| may_serve(it) && !self.balancer.is_shunned(now, it))
     }
 
-    /// Whether the endpoint has owed an answer for too long.
+    /// Whether the endpoint has owed an answer for too long. An unresponsive one is left only for a link that is up. It may
+    /// just be busy, and then a new link is far harder to get than its answer.
     pub fn is_hung(&self, now: Instant, endpoint: usize) -> bool {
         let peer @ Peer { heard_at, silences, .. } = &self.peers[endpoint];
         peer.oldest_open().is_some_and(|sent| match self.is_balanced {
-            true => now > sent + self.patience,
+            true => now > sent + self.patience || (peer.is_unresponsive && self.has_responsive_link()),
             false => now > sent.max(*heard_at) + IN_TURN_SILENCE * (1 << silences.min(&3)),
         })
     }
 
     pub fn fail(&mut self, now: Instant, endpoint: usize) {
         let peer = &mut self.peers[endpoint];
-        (peer.link, peer.is_up, peer.opens_at) = (None, false, now + REOPEN_AFTER);
         peer.failures += 1;
+        self.failures += 1;
+        let pause = match self.is_balanced {
+            true => REOPEN_AFTER.max(backoff(peer.failures).mul_f64(rand::random_range(1.0..1.5))),
+            false => REOPEN_AFTER,
+        };
+        (peer.link, peer.is_up, peer.is_unresponsive, peer.opens_at) = (None, false, false, now + pause);
         peer.windows.iter_mut().for_each(Window::clear);
         self.balancer.note_failure(now, endpoint);
     }
@@ -230,5 +249,24 @@ impl Pool {
 
     pub fn flush_all(&mut self) {
         (0..self.in_use.len()).for_each(|index| self.flush(self.in_use[index]));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It never yields, so no link's task starts.
+    #[tokio::test]
+    async fn a_client_that_has_failed_everywhere_opens_one_link_at_a_time() {
+        let endpoints = vec![Endpoint::new("http://127.0.0.1:7400").unwrap(); 6];
+        let (policy, (events, _)) = (Policy::balanced(&endpoints, 1), tokio::sync::mpsc::unbounded_channel());
+        let (mut pool, now) = (Pool::new(endpoints, policy, Duration::from_secs(4), events), Instant::now());
+        (0..6).for_each(|endpoint| pool.fail(now, endpoint));
+        let opening = [1, 2, 4, 6].map(|seconds| {
+            pool.tend(now + Duration::from_secs(seconds));
+            pool.peers.iter().filter(|it| it.link.is_some()).count()
+        });
+        assert_eq!(opening, [1, 1, 1, 2]);
     }
 }

@@ -69,6 +69,25 @@ async fn an_endpoint_that_freezes_is_left_before_patience_runs_out() {
 }
 
 #[tokio::test]
+async fn a_busy_endpoint_is_kept_while_no_other_link_is_up() {
+    let (started, busy) = tokio::sync::oneshot::channel();
+    std::thread::spawn(|| {
+        let stall = |_| {
+            std::thread::sleep(Duration::from_secs(1));
+            StubAction::Answer
+        };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            assert!(started.send(StubCluster::default().node(stall).await).is_ok());
+            std::future::pending::<()>().await
+        })
+    });
+    let ((busy, node), (frozen, _never_accepts)) = (busy.await.unwrap(), listen().await);
+    let timeouts = Timeouts { deadline: Duration::from_secs(30), patience: Duration::from_secs(600) };
+    Client::in_order([busy, frozen], timeouts).unwrap().submit(&payment(1)).await.unwrap();
+    assert_eq!(*node.batch_sizes.lock(), [1]);
+}
+
+#[tokio::test]
 async fn a_call_finds_the_one_endpoint_that_works() {
     let cluster = StubCluster::default();
     let (dead, _) = listen().await;
