@@ -200,11 +200,8 @@ impl Tollgate for Grpc {
     }
 
     async fn get_status(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentStatus> {
-        let client_request = ClientRequest::Status(payment_id(&request.get_ref().payment_id)?);
-        match self.service.ask_one(self.payer(&request)?, client_request).await {
-            ClientResponse::Status(status) => Ok(Response::new(status.into())),
-            other => unreachable!("{other:?} answers another request"),
-        }
+        let v1::StatusRequest { payment_id: id, wait_ms } = request.get_ref();
+        Ok(Response::new(self.service.await_status(token(&request), payment_id(id)?, *wait_ms).await?.into()))
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {

@@ -1,11 +1,14 @@
-//! The look-ups that read a whole payment. Each is charged as one status query, and makes one unless this node knows
+//! The look-ups that take several steps: a status query that waits, and those that read a whole payment.
+//!
+//! A read is charged as one status query, and makes one unless this node knows
 //! the payment to be accepted. So an invented ID causes no read of a record.
 //!
 //! `look_up_payment` is the only way from a route to a payment's record, so it is where a
 //! token that is limited to some owners is refused the payments of others.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use tokio::time::{Instant, sleep};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, CoinStatus, Input, PaymentId, PaymentLookup, PaymentStatus, Retry,
     RetryReason, SignedPayment, owners_in,
@@ -16,7 +19,39 @@ use crate::{Caller, Denied, RecordRead, Scope, Service};
 const UNREADABLE: Retry = Retry::new(RetryReason::ArchiveUnavailable, 200);
 const UNCONFIRMED: Retry = Retry::new(RetryReason::NoMajority, 200);
 
+/// Well within the time that a request may take.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// A waiting status query asks again after half of the time that it has waited, within these bounds.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+
 impl dyn Service {
+    /// A payment's status. One that may still change is held back until `wait_ms` have passed.
+    pub(crate) async fn await_status(
+        &self,
+        token: Option<&str>,
+        id: PaymentId,
+        wait_ms: u32,
+    ) -> Result<PaymentStatus, Denied> {
+        let (began, wait) = (Instant::now(), LONGEST_WAIT.min(Duration::from_millis(wait_ms.into())));
+        loop {
+            let status = self.ask_status(self.authorize(token, Scope::Pay)?, id).await;
+            let may_change =
+                matches!(status, PaymentStatus::NotFound | PaymentStatus::MaybeLost { for_good: false });
+            let waited = began.elapsed();
+            if !may_change || waited >= wait {
+                return Ok(status);
+            }
+            sleep((waited / 2).clamp(PAUSES.0, PAUSES.1).min(wait - waited)).await;
+        }
+    }
+
+    async fn ask_status(&self, caller: Caller, id: PaymentId) -> PaymentStatus {
+        match self.ask_one(caller, ClientRequest::Status(id)).await {
+            ClientResponse::Status(status) => status,
+            other => unreachable!("{other:?} answers another request"),
+        }
+    }
+
     pub(crate) async fn look_up_payment(
         self: &Arc<Self>,
         token: Option<&str>,
@@ -48,11 +83,7 @@ impl dyn Service {
         if let Some(read) = self.accepted_here(caller, id).await {
             return Ok(read);
         }
-        let status = match self.ask_one(caller, ClientRequest::Status(id)).await {
-            ClientResponse::Status(status) => status,
-            other => unreachable!("{other:?} answers another request"),
-        };
-        match status {
+        match self.ask_status(caller, id).await {
             PaymentStatus::Accepted => Ok(self.clone().record(caller.client, id)),
             PaymentStatus::NotFound => Err(PaymentLookup::NotFound),
             PaymentStatus::Expired => Err(PaymentLookup::Expired),

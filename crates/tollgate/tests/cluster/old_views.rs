@@ -57,8 +57,9 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
     // The shard has told the node which tokens are revoked.
     let token = cluster.local.admin_token().unwrap();
     let mut client = TollgateClient::new(cluster.grpc(6).connect().await.unwrap());
-    let read_back =
-        client.get_payment(with_token(&token, v1::StatusRequest { payment_id: id.0.to_vec().into() })).await;
+    let read_back = client
+        .get_payment(with_token(&token, v1::StatusRequest { payment_id: id.0.to_vec().into(), wait_ms: 0 }))
+        .await;
     let found = PaymentLookup::try_from(read_back.unwrap().into_inner());
     assert!(matches!(found, Ok(PaymentLookup::Accepted(_))), "{found:?}");
 }

@@ -114,7 +114,10 @@ async fn payments_that_are_asked_for_and_never_read_do_not_fill_a_node() {
         let channel = cluster.grpc(0).initial_stream_window_size(0).connect().await.unwrap();
         for _ in 0..250 {
             let mut client = TollgateClient::new(channel.clone());
-            let request = with_token(&token, v1::StatusRequest { payment_id: large.id().0.to_vec().into() });
+            let request = with_token(
+                &token,
+                v1::StatusRequest { payment_id: large.id().0.to_vec().into(), wait_ms: 0 },
+            );
             calls.push(tokio::spawn(async move { client.get_payment(request).await }));
             if calls.len() % 10 == 0 {
                 sleep(Duration::from_millis(10)).await;

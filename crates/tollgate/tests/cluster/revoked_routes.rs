@@ -75,7 +75,7 @@ impl Thief<'_> {
         let (channel, token) = (self.cluster.grpc(2).connect_lazy(), &self.token);
         let (mut node, id) = (TollgateClient::new(channel.clone()), self.paid.id());
         let (payment, key) = (self.paid.bytes().clone(), bytes::Bytes::from(id.0.to_vec()));
-        let about = v1::StatusRequest { payment_id: key.clone() };
+        let about = v1::StatusRequest { payment_id: key.clone(), wait_ms: 0 };
         macro_rules! call {
             ($name:ident, $request:expr) => {
                 node.$name(with_token(token, $request)).await.map(|it| format!("{:?}", it.into_inner()))

@@ -51,6 +51,16 @@ pub enum PaymentState {
 }
 
 impl PaymentState {
+    pub(crate) fn of(status: PaymentStatus) -> Result<Self, TryError> {
+        match status {
+            PaymentStatus::Accepted => Ok(Self::Accepted),
+            PaymentStatus::NotFound => Ok(Self::NotFound),
+            PaymentStatus::Expired => Ok(Self::Expired),
+            PaymentStatus::MaybeLost { for_good } => Ok(Self::MaybeLost { for_good }),
+            PaymentStatus::Unavailable(retry) => Err(TryError::Retry(retry)),
+        }
+    }
+
     /// Whether the ledger lacks the payment for good.
     pub(crate) fn is_gone(self) -> bool {
         matches!(self, Self::MaybeLost { for_good: true } | Self::Expired)
@@ -195,12 +205,7 @@ impl Client {
 
     pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
         let read = |response| match response {
-            ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
-            ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
-            ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
-            ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
-                Some(PaymentState::MaybeLost { for_good })
-            }
+            ClientResponse::Status(status) => PaymentState::of(status).ok(),
             _ => None,
         };
         self.ask(ClientRequest::Status(payment), read, Error::Unavailable).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentLookup};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentLookup, PaymentStatus};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
 use tollgate_proto::{MAX_BATCH_BYTES, Tag};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
@@ -79,12 +79,22 @@ impl Connection {
     }
 
     pub async fn payment(&self, id: PaymentId) -> Result<PaymentLookup, ConnectionError> {
-        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into() });
+        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into(), wait_ms: 0 });
         Ok(self.grpc.clone().get_payment(request).await?.into_inner().try_into()?)
     }
 
+    pub(crate) async fn await_status(
+        &self,
+        id: PaymentId,
+        wait: Duration,
+    ) -> Result<PaymentStatus, ConnectionError> {
+        let wait_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
+        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into(), wait_ms });
+        Ok(self.grpc.clone().get_status(request).await?.into_inner().try_into()?)
+    }
+
     pub(crate) async fn watermark(&self, id: PaymentId) -> Result<v1::Watermark, ConnectionError> {
-        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into() });
+        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into(), wait_ms: 0 });
         Ok(self.grpc.clone().get_watermark(request).await?.into_inner())
     }
 

@@ -1,9 +1,15 @@
-//! Reading whole payments back from the ledger, however old they are.
+//! Waiting for a payment's decision, and reading whole payments back from the ledger, however old they are.
 
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
 use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
 use tollgate_proto::v1::{Access, AccessRequest, LockerReply, LockerRequest, access::Level};
 
-use crate::{Client, CoinState, ConnectionError, Error, TryError};
+use crate::{Client, CoinState, ConnectionError, Error, PaymentState, TryError};
+
+/// A node of an earlier release does not wait, and must not be asked without a pause.
+const ASK_AT_MOST_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FoundPayment {
@@ -18,6 +24,25 @@ pub enum FoundPayment {
 }
 
 impl Client {
+    /// Like [`Client::status`], but it returns a state that may still change only once `wait` has passed. A rejected
+    /// payment is not stored, so it is decided only when it expires.
+    pub async fn await_status(&self, id: PaymentId, wait: Duration) -> Result<PaymentState, Error> {
+        let began = Instant::now();
+        let left = || wait.saturating_sub(began.elapsed());
+        let ask = |at| async move {
+            let wait = left().min(self.timeouts.patience / 2);
+            PaymentState::of(self.connection(at).await?.await_status(id, wait).await?)
+        };
+        loop {
+            let may_ask_again = Instant::now() + ASK_AT_MOST_EVERY.min(left());
+            let state = self.persist(ask).await?;
+            if state == PaymentState::Accepted || state.is_gone() || left().is_zero() {
+                return Ok(state);
+            }
+            sleep_until(may_ask_again).await;
+        }
+    }
+
     /// The payment itself. This costs a node far more than asking whether it is accepted.
     pub async fn payment(&self, id: PaymentId) -> Result<FoundPayment, Error> {
         let look_up = |position| async move {

@@ -42,6 +42,18 @@ impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     }
 }
 
+/// The query's `wait_ms`, or zero.
+pub struct WaitMs(pub u32);
+
+impl<S: Send + Sync> FromRequestParts<S> for WaitMs {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let Query(query) = Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?;
+        Ok(Self(parameter(&query, "wait_ms")?.unwrap_or(0)))
+    }
+}
+
 fn parameter<T: FromStr<Err: Display>>(
     query: &HashMap<String, String>,
     name: &str,

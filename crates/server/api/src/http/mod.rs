@@ -10,16 +10,14 @@ use std::sync::Arc;
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::{Extension, Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
-};
+use tollgate_payment::{ClientRequest, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus};
 use tollgate_proto::MAX_BATCH_REQUESTS;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub(crate) use self::extract::read_body;
-use self::extract::{JsonBody, PathId, StatedCoin};
+use self::extract::{JsonBody, PathId, StatedCoin, WaitMs};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
 use crate::auth::{Payer, bearer_token};
@@ -153,24 +151,26 @@ async fn submit_batch(
 }
 
 /// Has this payment been accepted?
-#[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = text::Id32, Path)), responses(
+#[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(
+    ("id" = text::Id32, Path),
+    ("wait_ms" = Option<u32>, Query, description = "While the status may still change, hold the answer back for this long, but for 15 s at most."),
+), responses(
     (status = 200, body = PaymentReply, description = "`accepted` and `expired` are final. `not_found` holds only so far."),
     Failures,
 ))]
 async fn get_payment(
-    Payer(caller): Payer,
+    _: Payer,
+    headers: HeaderMap,
     State(service): Node,
     PathId(id): PathId<PaymentId>,
+    WaitMs(wait_ms): WaitMs,
 ) -> Result<Json<PaymentReply>, ApiError> {
-    match service.ask_one(caller, ClientRequest::Status(id)).await {
-        ClientResponse::Status(PaymentStatus::Accepted) => Ok(Json(PaymentReply::accepted(id))),
-        ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
-        ClientResponse::Status(PaymentStatus::Expired) => Ok(Json(PaymentReply::expired(id))),
-        ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
-            Ok(Json(PaymentReply::maybe_lost(id, for_good)))
-        }
-        ClientResponse::Status(PaymentStatus::Unavailable(retry)) => Err(retry.into()),
-        other => unreachable!("{other:?} answers another request"),
+    match service.await_status(bearer_token(&headers), id, wait_ms).await? {
+        PaymentStatus::Accepted => Ok(Json(PaymentReply::accepted(id))),
+        PaymentStatus::NotFound => Ok(Json(PaymentReply::not_found(id))),
+        PaymentStatus::Expired => Ok(Json(PaymentReply::expired(id))),
+        PaymentStatus::MaybeLost { for_good } => Ok(Json(PaymentReply::maybe_lost(id, for_good))),
+        PaymentStatus::Unavailable(retry) => Err(retry.into()),
     }
 }
 

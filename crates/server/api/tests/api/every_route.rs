@@ -110,7 +110,7 @@ fn sample(route: &str) -> (String, Bytes) {
             grpc(v1::ReserveRequest { key: id.0.to_vec().into(), value: vec![0; 32].into() }.encode_to_vec())
         }
         "Tollgate/GetStatus" | "Tollgate/GetPayment" | "Tollgate/GetWatermark" => {
-            grpc(v1::StatusRequest { payment_id: id.0.to_vec().into() }.encode_to_vec())
+            grpc(v1::StatusRequest { payment_id: id.0.to_vec().into(), wait_ms: 0 }.encode_to_vec())
         }
         "Tollgate/UseLocker" => {
             grpc(v1::LockerRequest { key: vec![0; 16].into(), ..Default::default() }.encode_to_vec())

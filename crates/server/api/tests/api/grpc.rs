@@ -79,7 +79,7 @@ async fn unary_calls_get_the_same_answers() {
     let (reply, ()) = tokio::join!(grpc.submit(request), api.answer(&[ACCEPTED]));
     assert_eq!(reply.unwrap().into_inner(), Verdict::Accepted.into());
 
-    let request = authorized(v1::StatusRequest { payment_id: vec![1; 32].into() });
+    let request = authorized(v1::StatusRequest { payment_id: vec![1; 32].into(), wait_ms: 0 });
     let (reply, ()) = tokio::join!(
         grpc.get_status(request),
         api.answer(&[ClientResponse::Status(PaymentStatus::NotFound)])

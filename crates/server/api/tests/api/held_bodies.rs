@@ -84,7 +84,7 @@ async fn a_token_that_lapses_before_the_end_of_a_body_does_nothing() {
         ("/tollgate.v1.Tollgate/Submit", grpc(v1::SubmitRequest { payment: signed }.encode_to_vec())),
         (
             "/tollgate.v1.Tollgate/GetStatus",
-            grpc(v1::StatusRequest { payment_id: ID.0.to_vec().into() }.encode_to_vec()),
+            grpc(v1::StatusRequest { payment_id: ID.0.to_vec().into(), wait_ms: 0 }.encode_to_vec()),
         ),
         ("/tollgate.v1.Tollgate/GetCoin", grpc(v1::CoinRequest { coin: stated_coin.into() }.encode_to_vec())),
         ("/tollgate.v1.Tollgate/GetLeaders", grpc(Vec::new())),

@@ -7,6 +7,7 @@ mod held_bodies;
 mod http;
 mod limits;
 mod paused;
+mod waiting;
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{net::SocketAddr, sync::Arc, time::Duration};

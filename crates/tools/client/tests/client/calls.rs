@@ -23,6 +23,27 @@ async fn a_payment_is_found_once_it_is_accepted() {
 }
 
 #[tokio::test]
+async fn a_status_query_can_wait_for_the_decision() {
+    use tollgate_client::PaymentState;
+
+    let (endpoint, node) = StubCluster::default().node(|_| StubAction::Answer).await;
+    let (client, payment, began) = (client(&[endpoint]), payment(1), Instant::now());
+    let briefly = Duration::from_millis(100);
+    assert_eq!(client.await_status(payment.id(), briefly).await, Ok(PaymentState::NotFound));
+    assert!(began.elapsed() >= briefly);
+
+    let asked = node.batch_sizes.lock().len();
+    let pay_later = async {
+        while node.batch_sizes.lock().len() < asked + 3 {
+            tokio::time::sleep(briefly / 10).await;
+        }
+        client.submit(&payment).await.unwrap();
+    };
+    let (state, ()) = tokio::join!(client.await_status(payment.id(), Duration::MAX), pay_later);
+    assert_eq!(state, Ok(PaymentState::Accepted));
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_batches() {
     let (endpoint, node) = StubCluster::default().node(|_| StubAction::Answer).await;
     let (client, payments) = (client(&[endpoint]), Vec::from_iter((0..500).map(payment)));
