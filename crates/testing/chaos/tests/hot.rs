@@ -40,6 +40,8 @@ scenarios! {
     starvation: "valid_spends",
     overload: "accepted_to_capacity",
     retry_storm: "accepted_to_capacity",
+    polls: "resends",
+    forger: "forgeries",
     hostile_client: "limited_dust_coins_per_s",
     slow_survivor: "bystanders_share",
 }

@@ -99,6 +99,8 @@ pub const ALL: &[Scenario] = &[
     hot::starvation::SCENARIO,
     hot::overload::SCENARIO,
     hot::retry_storm::SCENARIO,
+    hot::nuisances::POLLS,
+    hot::nuisances::FORGER,
     hot::slow_survivor::SCENARIO,
     hot::hostile::SCENARIO,
 ];

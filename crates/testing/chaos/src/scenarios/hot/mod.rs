@@ -9,6 +9,7 @@ mod clients;
 mod coins;
 pub mod early_children;
 pub mod hostile;
+pub mod nuisances;
 pub mod overload;
 pub mod retry_storm;
 pub mod rings;
