@@ -2,7 +2,7 @@
 
 - **Decision:** Each change of a webhook is one immutable record in a log in every store. A webhook is a function of the set of its records, and a database caches them.
 - **Status:** Built. It replaces the two-way merge of a database with one sealed copy for each owner.
-- **Key figure:** An idle database costs each store three reads a second, whatever the number of owners. The copies cost a listing of all owners, and a merge of each one every hour.
+- **Key figure:** An idle database costs each store three reads a second, and up to one more for each other store, whatever the number of owners. The copies cost a listing of all owners, and a merge of each one every hour.
 - **What lost:** Copies for each owner, one log with a shared numbering, a log in folders by time, and a bucket or key file of the index's own.
 
 ## The problem
@@ -35,8 +35,8 @@ A version is the index's clock, raised above every known record of the owner. Th
 | The index's own bucket, without `UseLocker` | It would save the nodes about 300 lines. But every index would need a bucket and its keys, and one that was set up by the manual would lose its protection without a word. The old copies need the locker to be read anyway. |
 | A key file in place of the token | It would outlast a token. But a restore does not copy lockers, so the dump would still be needed, and the file is one more thing to lose. |
 
-We chose a log for each store, with entries at the positions 1, 2 and so on, made by create-only writes. Each entry has the hash of the one before, so a position with a hash, a *mark*, stands for a whole log.
-A reader sends its marks, and each store goes on from the furthest that it holds. Nobody needs to name stores, or to list anything. A store that holds no mark is new, has gone back, or belongs to a new token. All three have one remedy: the database appends its records again.
+We chose a log for each store, with entries at the positions 1, 2 and so on, made by create-only writes. Each entry begins with random bytes, so a position with a hash, a *mark*, stands for one store's whole log.
+A reader sends its marks, and each store goes on from the furthest that it holds. Nobody needs to name stores, or to list the log. A store that holds no mark is new, has gone back, or belongs to a new token. All three have one remedy: the database appends its records again.
 
 ## The model
 
@@ -57,7 +57,7 @@ We had guessed that the last would fail. It only costs time: a store that return
 
 - **Sending.** Each read of the log to its end raises a stamp in the database. A process leases only from a database that has the stamp of its own last read. After a turn that fails or takes 5 s, it waits for a new read. So a paused process sends nothing from a database that was put back. A pause between the lease and the request still looks like a slow network.
 - **While stores are down in turn,** a change that only the missing store has is unknown to a database that was lost. It takes effect when that store returns.
-- **A store whose creates can race** tells several writers that they have won. The model missed that, and s3s-fs showed it: 7 of 70 appends were lost. So an append counts only once it is read back. A slower racer from another process can still replace it. The database then finds the record missing, or its mark gone, and appends it again.
+- **A store whose creates can race** tells several writers that they have won. The model missed that, and s3s-fs showed it: 7 of 70 appends were lost. Reading an append back was not enough, since a slower racer could still replace it. So a writer first leaves its entry as a *bid*, under a name of its own in a folder for that position, and a reader lists that folder once the position exists. A create succeeds only if it found the position empty, so every confirmed bid is there before any reader looks. That costs a write for each append and a small listing for each entry read, and nothing while idle. Reading the bids only to fill a new database would have left out the databases that run. Entries were chained by hashes at first, but two stores with the same winners can have different bids, so one's mark must not pass in the other.
 - **A dump** has each hook's summed record in the column `hook`, so importing it is a union too. A row of an earlier release has no version. It yields to any record, except a removal from before its start.
 - **The old copies** are imported once into each database. That needs the only listing, which a node makes whole, sorts, and keeps for the following pages.
 - **Only the last cut is stored.** A database that learns of a hook two restores after it was set sends it the owner's whole history.

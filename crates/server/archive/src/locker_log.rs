@@ -1,7 +1,11 @@
-//! A client's log in one store: immutable entries at the positions 1, 2 and so on. It is followed without any listing.
+//! A client's log in one store: immutable entries at the positions 1, 2 and so on. Its end is found without a listing.
 //!
-//! An entry is the SHA-256 of the one before it, and then a value. So a *mark*, which is a position and the SHA-256 of its entry,
-//! stands for the whole log up to there. A reader need not know which store gave a mark: any that holds it has the same values.
+//! An entry is 32 random bytes, and then a value. So a *mark*, which is a position and the SHA-256 of its entry, stands for one
+//! store's log up to there. A reader need not know which store gave a mark: only that store, or a copy of it, holds it.
+//!
+//! On some stores a slow create replaces one that has succeeded. So a writer first leaves its entry as a *bid* for the position,
+//! under a name that nobody contests, and a reader takes all bids for each position that exists. A create succeeds only if it
+//! found the position empty, so its bid was there before any reader came. A value may be read more than once.
 
 use std::cmp::Reverse;
 
@@ -16,7 +20,7 @@ use crate::{Archive, Error, Result};
 const PAGE_STEPS: [u64; 6] = [1, 1, 2, 4, 8, 16];
 const PAGE_BYTES: usize = 256 << 10;
 const FOLDER_ENTRIES: u64 = 4096;
-const HASH_BYTES: usize = 32;
+const NONCE_BYTES: usize = 32;
 /// Every store holds it.
 const START: LogMark = [0; _];
 
@@ -56,13 +60,18 @@ impl LockerLog<'_> {
         let (held, ()) = tokio::try_join!(self.furthest(marks), self.archive.check_present())?;
         let mut end = held.unwrap_or(START);
         loop {
-            let entry = Bytes::from([&end[8..], value].concat());
-            self.archive.store.create(&self.name(position(&end) + 1), entry).await?;
-            // Some stores tell several racing writers that they have won, so only a read counts.
-            let page = self.page_after(end).await?;
-            match page.values.first() {
-                Some(first) if first == value => return Ok(()),
-                Some(_) => end = page.end,
+            let (next, nonce) = (position(&end) + 1, rand::random::<[u8; NONCE_BYTES]>());
+            let (ahead, _) = self.entries_after(position(&end)).await?;
+            if let Some(last) = ahead.last() {
+                end = mark(position(&end) + ahead.len() as u64, last);
+                continue;
+            }
+            let entry = Bytes::from([&nonce[..], value].concat());
+            self.archive.store.create(&self.bid(next, &entry), entry.clone()).await?;
+            self.archive.store.create(&self.name(next), entry.clone()).await?;
+            match self.entry(next).await? {
+                Some(stored) if stored == entry => return Ok(()),
+                Some(other) => end = mark(next, &other),
                 None => return Err(Error::unwritable("a locker's log lacks an entry that was just made")),
             }
         }
@@ -82,19 +91,45 @@ impl LockerLog<'_> {
     }
 
     async fn page_after(&self, end: LogMark) -> Result<LogPage> {
-        let mut page = LogPage { values: Vec::new(), end, has_more: false, is_unknown: false };
+        let (entries, has_more) = self.entries_after(position(&end)).await?;
+        let placed = (position(&end) + 1..).zip(&entries);
+        let bids = try_join_all(placed.clone().map(|(position, entry)| self.bids(position, entry))).await?;
+        let values = bids.iter().flatten().map(|it| it.slice(NONCE_BYTES.min(it.len())..)).collect();
+        let end = placed.last().map_or(end, |(position, entry)| mark(position, entry));
+        Ok(LogPage { values, end, has_more, is_unknown: false })
+    }
+
+    /// Gives a page's entries, and whether there may be more.
+    async fn entries_after(&self, position: u64) -> Result<(Vec<Bytes>, bool)> {
+        let mut entries = Vec::new();
         for count in PAGE_STEPS {
-            let last = position(&page.end);
+            let last = position + entries.len() as u64;
             for entry in try_join_all((1..=count).map(|it| self.entry(last + it))).await? {
-                let Some(entry) = entry else { return Ok(page) };
-                page.end = mark(position(&page.end) + 1, &entry);
-                page.values.push(entry.slice(HASH_BYTES.min(entry.len())..));
-                if page.values.iter().map(Bytes::len).sum::<usize>() >= PAGE_BYTES {
-                    return Ok(LogPage { has_more: true, ..page });
+                let Some(entry) = entry else { return Ok((entries, false)) };
+                entries.push(entry);
+                if entries.iter().map(Bytes::len).sum::<usize>() >= PAGE_BYTES {
+                    return Ok((entries, true));
                 }
             }
         }
-        Ok(LogPage { has_more: true, ..page })
+        Ok((entries, true))
+    }
+
+    /// The entry that stands at a position, and then its rivals.
+    async fn bids(&self, position: u64, entry: &Bytes) -> Result<Vec<Bytes>> {
+        let (store, own) = (&self.archive.store, self.bid(position, entry));
+        let names = store.list(&self.folder_of_bids(position)).await?;
+        let rivals = try_join_all(names.iter().filter(|it| **it != own).map(|it| store.get(it))).await?;
+        Ok([entry.clone()].into_iter().chain(rivals.into_iter().flatten()).collect())
+    }
+
+    fn bid(&self, position: u64, entry: &[u8]) -> String {
+        let hash = u128::from_be_bytes(*Sha256::digest(entry).first_chunk().expect("a hash is longer"));
+        format!("{}/{hash:032x}", self.folder_of_bids(position))
+    }
+
+    fn folder_of_bids(&self, position: u64) -> String {
+        format!("{}-bids", self.name(position))
     }
 
     async fn entry(&self, position: u64) -> Result<Option<Bytes>> {
