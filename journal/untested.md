@@ -2,13 +2,6 @@
 
 Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
-## Wrong answers and lost data
-
-| fault | more |
-| --- | --- |
-| If every store's creates can race, one process's change of a webhook can replace another's. It is lost if its database is lost within seconds. | [entry](decisions/log-of-webhooks.md) |
-| In a ledger with a cover, a wallet's backup that never saw a covered payment pays its request again. | [entry](fixed-bugs/cover-forgets-a-reference.md) |
-
 ## Security
 
 | fault | more |

@@ -3,9 +3,10 @@
 use futures::stream;
 use tollgate_client::wallet::{Search, WalletError};
 use tollgate_client::{CoinState, FoundPayment, PaymentState, SweepError};
+use tollgate_known_bug::known_bug;
 
 use super::*;
-use crate::wallet::{sale, wallet_with};
+use crate::wallet::{copy_of, sale, wallet_with};
 
 #[tokio::test]
 async fn a_wallet_drops_the_coins_of_lost_payments_and_regains_their_inputs() {
@@ -230,4 +231,23 @@ async fn a_request_whose_lost_payment_may_be_covered_is_not_paid_again() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_backup_that_never_saw_a_covered_payment_does_not_pay_its_request_again() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    let backup = copy_of(&folder);
+    let rent = PaymentRequest::new(ledger().id, Address(key(5).public()), Amount::new(30), "rent").unwrap();
+    let lost = wallet.pay_request(&rent, None).await.unwrap();
+    cluster.restore(1);
+    cluster.pass(lost.id().expiry());
+    cluster.0.lock().is_covered = true;
+
+    let mut wallet = cluster.open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
+    wallet.resume().await.unwrap();
+    let again = wallet.pay_request(&rent, None).await;
+    known_bug("backup-and-an-old-cover", "paid twice", || {
+        assert!(again.is_err(), "the request was paid twice");
+    });
 }
