@@ -325,7 +325,7 @@ async fn a_wallet_whose_token_lacks_the_feed_pays_a_request() {
     known_bug("wallet-needs-the-index", "the wallet needs `tollgate index`", || _ = bob.run(&pay));
 }
 
-/// The wallet takes an index that is down at the default address for `--index none`.
+/// The copies' settings differ: only one has the index.
 #[tokio::test]
 async fn a_first_mint_without_the_index_lets_no_copy_pay_a_request_again() {
     let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
@@ -338,6 +338,22 @@ async fn a_first_mint_without_the_index_lets_no_copy_pay_a_request_again() {
     known_bug("first-mint-without-the-index", "paid twice", || {
         assert!(!again.status.success(), "the request was paid twice");
     });
+}
+
+#[tokio::test]
+async fn a_first_mint_while_the_index_is_down_lets_no_copy_pay_a_request_again() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
+    let (shop, ann) = (WalletCli::with_1000(&cluster, "shop"), WalletCli { cluster: &cluster, name: "ann" });
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let down = format!("--index http://{}", silent.local_addr().unwrap());
+    shop.pay(&ann.address("new"), 500);
+    ann.run(&format!("mint 300 {down}"));
+    let pay = format!("pay {}", shop.address("address --invoice a --due 250"));
+    ann.copy("phone", "").run(&format!("{pay} --deadline 90"));
+    ann.refuses(&format!("{pay} {down} --deadline 5"), "not known");
+
+    let unnamed = ann.command("statement").env_remove("TOLLGATE_INDEX").output().unwrap();
+    assert!(String::from_utf8_lossy(&unnamed.stderr).contains("named by --index"), "{unnamed:?}");
 }
 
 #[tokio::test]

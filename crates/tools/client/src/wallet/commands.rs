@@ -5,15 +5,15 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tokio::time::timeout;
 use tollgate_payment::{
     Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
     PaymentRequest, Policy, SecretKey, show_reference,
 };
 
+use super::error::NAME_AN_INDEX;
 use super::{Search, Wallet, WalletError, history, read_key, read_policy, statement};
 use crate::index::{Index, LOCAL_INDEX, read_time};
-use crate::{Client, CoinState, ConnectArgs, Endpoint, FoundPayment, PaymentState};
+use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
 /// Only `balance` asks the ledger what the key owns.
 const ON_RECORD: &str = "on this wallet's record";
@@ -45,7 +45,7 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     connect: ConnectArgs,
-    /// The index, which knows the key's payments, or `none` [default: that of `tollgate up`]
+    /// The index, which knows the key's payments, or `none` [default: that of `tollgate up`, or none if endpoints are named]
     #[arg(long, env = "TOLLGATE_INDEX", value_name = "URL")]
     index: Option<String>,
     /// How long to keep trying
@@ -324,8 +324,14 @@ impl Args {
         Ok(self.connect.client()?.with_deadline(deadline).with_lifetime(lifetime))
     }
 
+    /// Only the settings decide. If an index that is down passed for none, copies could choose different anchors.
+    fn index_url(&self) -> Option<&str> {
+        let default = self.connect.endpoints.is_empty().then_some(LOCAL_INDEX);
+        self.index.as_deref().or(default).filter(|url| *url != "none")
+    }
+
     fn index(&self) -> Result<Index> {
-        let endpoint = self.connect.endpoint(self.index.as_deref().unwrap_or(LOCAL_INDEX))?;
+        let endpoint = self.connect.endpoint(self.index_url().context(NAME_AN_INDEX)?)?;
         Ok(Index::new(endpoint)?.with_deadline(Duration::from_secs(self.deadline)))
     }
 
@@ -335,17 +341,8 @@ impl Args {
     }
 
     async fn open(&self) -> Result<Wallet> {
-        let client = self.client()?;
-        let has_index = match &self.index {
-            Some(url) => url != "none",
-            // It gets no token until it has shown that it is of this ledger.
-            None => {
-                let local = Index::new(Endpoint::new(LOCAL_INDEX)?)?.with_deadline(Duration::ZERO);
-                let ledger = client.ledger().await?.id;
-                matches!(timeout(client.timeouts.patience, local.check_ledger(ledger)).await, Ok(Ok(())))
-            }
-        };
-        Ok(Wallet::open(&self.wallet, client, has_index.then(|| self.index()).transpose()?).await?)
+        let index = self.index_url().map(|_| self.index()).transpose()?;
+        Ok(Wallet::open(&self.wallet, self.client()?, index).await?)
     }
 }
 
@@ -463,5 +460,26 @@ fn maybe_lost(id: impl ToString, for_good: bool) -> WalletReport {
     WalletReport {
         text: format!("maybe lost in a restore: it is not on the ledger, {until}"),
         json: json!({ "id": id.to_string(), "status": "maybe_lost", "for_good": for_good }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn only_its_settings_say_whether_a_wallet_has_an_index() {
+        for (flags, index) in [
+            ("", Some(LOCAL_INDEX)),
+            ("--index none", None),
+            ("--endpoints http://node", None),
+            ("--endpoints http://node --index http://index", Some("http://index")),
+        ] {
+            let command = Args::augment_args(clap::Command::new("wallet")).mut_args(|it| it.env(None));
+            let matches = command.get_matches_from(format!("wallet balance {flags}").split_whitespace());
+            assert_eq!(Args::from_arg_matches(&matches).unwrap().index_url(), index, "{flags}");
+        }
     }
 }

@@ -10,7 +10,7 @@ use tollgate_payment::{
 
 use crate::Error;
 
-const NAME_AN_INDEX: &str = "the wallet needs `tollgate index`, named by --index or TOLLGATE_INDEX, and a token with the `feed` scope";
+pub(super) const NAME_AN_INDEX: &str = "the wallet needs `tollgate index`, named by --index or TOLLGATE_INDEX, and a token with the `feed` scope";
 
 #[derive(Debug, Error)]
 pub enum WalletError {
