@@ -19,6 +19,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
 | A call of the feed fails, and must be repeated, if a store dies in the middle of a segment that the other store has in another build's encoding. | [entry](fixed-bugs/stale-index-after-a-repair.md) |
 | Twins of a node without replicas that are paused in turn, or cut off from each other, may end the later one or both. | [entry](fixed-bugs/woken-validator-ousts-its-replacement.md) |
+| With `max_lifetime_s` below 300, an import waits until its five-minute expiry is that near. After two minutes it gives up with "the shard cannot be asked now". | `bulk/src/once.rs` |
 | `move-archive` refuses if the ledger's ID in one note is damaged in both old stores. | [manual](../docs/runbook.md) |
 | A store whose calls take 1 to 3 s may get no records of webhooks. | `mirrors/working.rs` |
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
