@@ -9,13 +9,13 @@ use tollgate_payment::{
 };
 
 const PAYMENTS: usize = 4096;
-const SIZES: [usize; 8] = [1, 8, 16, 32, 64, 128, 256, 512];
+const SIZES: [usize; 8] = [1, 4, 7, 8, 16, 32, 64, 256];
 
 fn main() {
     let ledger = Ledger { id: LedgerId([1; 16]), issuer: SecretKey::from_seed(&[1; 32]).public() };
     println!("µs a signature, in batches of    {}", SIZES.map(|size| format!("{size:6}")).concat());
-    for one_in in [usize::MAX, 1000, 100, 1] {
-        let payments = Vec::from_iter((0..PAYMENTS).map(|n| payment(&ledger, n % one_in == one_in / 3)));
+    for one_in in [usize::MAX, 1000, 300, 100, 30, 10, 1] {
+        let payments = Vec::from_iter((0..PAYMENTS).map(|_| payment(&ledger, rand::random_range(0..one_in) == 0)));
         for backend in [Backend::fastest(), Backend::Fallback] {
             let mut verifier = Verifier::new(ledger, backend, rand::random());
             let costs = SIZES.map(|size| format!("{:6.1}", cost_us(&mut verifier, &payments, size)));
@@ -32,7 +32,7 @@ fn cost_us(verifier: &mut Verifier, payments: &[SignedPayment], size: usize) -> 
         verifier.verify(batch);
         started.elapsed().as_secs_f64()
     };
-    let best = |batch| (0..5).map(|_| time(batch)).fold(f64::MAX, f64::min);
+    let best = |batch| (0..3).map(|_| time(batch)).fold(f64::MAX, f64::min);
     payments.chunks(size).map(best).sum::<f64>() * 1e6 / payments.len() as f64
 }
 
