@@ -11,8 +11,6 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{Ledger, PublicKey, RejectReason, Rejection, Signature, SignedPayment};
 
-/// Below this many signatures, checking each alone is as cheap as another batch.
-const SMALLEST_BATCH: usize = 4;
 /// The vector code works on this many signatures at once, and fewer cost the same.
 const VECTOR_SIGNATURES: usize = 8;
 
@@ -35,14 +33,59 @@ impl Backend {
         Self::Fallback
     }
 
-    /// Batches have from this many signatures to twice as many. Larger ones save little more, and lose it again once one signature in a
-    /// thousand is forged. With IFMA each signature also takes 10 kB of tables, which must stay in the core's own cache.
-    fn best_batch(self) -> usize {
+    /// How many times dearer a signature is if this share of them is forged, and the verifier expects that.
+    pub fn relative_cost(self, forged_share: f32) -> f32 {
+        self.best_batch(forged_share).1 / self.best_batch(0.0).1
+    }
+
+    /// The example `batch_sizes` measures these. Only their ratios matter.
+    fn costs(self) -> Costs {
         match self {
-            Self::Ifma => 32,
-            Self::Fallback => 24,
+            // Each signature in a batch takes 10 kB of tables, which must stay in the core's own cache.
+            Self::Ifma => Costs {
+                alone: 14.5,
+                batch: 45.0,
+                in_batch: 4.5,
+                least_batch: 6,
+                largest: 32,
+                least_split: 24,
+            },
+            Self::Fallback => Costs {
+                alone: 37.5,
+                batch: 24.0,
+                in_batch: 18.5,
+                least_batch: 4,
+                largest: 24,
+                least_split: 8,
+            },
         }
     }
+
+    /// The size of batch that costs least, and what a signature then costs. Batches have up to twice that size.
+    fn best_batch(self, forged_share: f32) -> (usize, f32) {
+        let Costs { alone, batch, in_batch, largest, .. } = self.costs();
+        let cost = |size: usize| {
+            let fails = 1.0 - (1.0 - forged_share).powi(size as i32);
+            (size, batch / size as f32 + in_batch + fails * alone)
+        };
+        let sizes = [VECTOR_SIGNATURES, 2 * VECTOR_SIGNATURES, largest].map(cost);
+        sizes.into_iter().fold((1, alone), |best, it| if it.1 < best.1 { it } else { best })
+    }
+}
+
+/// Times are in microseconds.
+struct Costs {
+    /// One signature, checked by itself.
+    alone: f32,
+    /// A batch, before its signatures.
+    batch: f32,
+    in_batch: f32,
+    /// Fewer signatures are as cheap to check one by one.
+    least_batch: usize,
+    /// Larger batches save little more, and lose it again once one signature in a thousand is forged.
+    largest: usize,
+    /// A failed batch with fewer signatures is cheaper to check one by one than in halves.
+    least_split: usize,
 }
 
 pub struct Verifier {
@@ -65,9 +108,22 @@ impl Verifier {
         Self { ledger, backend, random: StdRng::from_seed(seed) }
     }
 
+    pub fn backend(&self) -> Backend {
+        self.backend
+    }
+
     /// One result for each payment, in order.
     pub fn verify<'a>(
         &mut self,
+        payments: impl IntoIterator<Item = &'a SignedPayment>,
+    ) -> Vec<Result<(), Rejection>> {
+        self.verify_expecting(0.0, payments)
+    }
+
+    /// The same results, at less cost if about this share of the signatures is forged.
+    pub fn verify_expecting<'a>(
+        &mut self,
+        forged_share: f32,
         payments: impl IntoIterator<Item = &'a SignedPayment>,
     ) -> Vec<Result<(), Rejection>> {
         let (mut checks, mut results) = (Vec::new(), Vec::new());
@@ -91,8 +147,12 @@ impl Verifier {
             }
             results.push(Ok(()));
         }
-        let mut rest = &checks[..];
-        for batches_left in (2..=checks.len() / self.backend.best_batch()).rev() {
+        let (mut rest, (size, _)) = (&checks[..], self.backend.best_batch(forged_share));
+        if size == 1 {
+            self.check_each(rest, &mut results);
+            return results;
+        }
+        for batches_left in (2..=checks.len() / size).rev() {
             let vectors = (rest.len() / batches_left + VECTOR_SIGNATURES / 2) / VECTOR_SIGNATURES;
             let batch;
             (batch, rest) = rest.split_at(vectors * VECTOR_SIGNATURES);
@@ -110,23 +170,29 @@ impl Verifier {
         known_bad: bool,
         results: &mut [Result<(), Rejection>],
     ) -> bool {
-        if checks.len() < SMALLEST_BATCH {
-            let mut found = false;
-            for check in checks {
-                if results[check.payment].is_ok() && !self.passes_alone(check) {
-                    results[check.payment] =
-                        Err(Rejection { reason: RejectReason::BadSignature, input: check.input });
-                    found = true;
-                }
-            }
-            return found;
-        }
-        if !known_bad && self.pass_together(checks) {
+        let Costs { least_batch, least_split, .. } = self.backend.costs();
+        if checks.len() >= least_batch && !known_bad && self.pass_together(checks) {
             return false;
+        }
+        if checks.len() < least_split {
+            return self.check_each(checks, results);
         }
         let (left, right) = checks.split_at(checks.len() / 2);
         let found_left = self.find_forgeries(left, false, results);
         self.find_forgeries(right, !found_left, results) || found_left
+    }
+
+    /// Returns whether it found a forgery. A payment's check ends at its first.
+    fn check_each(&self, checks: &[SignatureCheck], results: &mut [Result<(), Rejection>]) -> bool {
+        let mut found = false;
+        for check in checks {
+            if results[check.payment].is_ok() && !self.passes_alone(check) {
+                results[check.payment] =
+                    Err(Rejection { reason: RejectReason::BadSignature, input: check.input });
+                found = true;
+            }
+        }
+        found
     }
 
     fn passes_alone(&self, check: &SignatureCheck) -> bool {

@@ -16,6 +16,7 @@ mod screen;
 mod signatures;
 mod spent;
 mod stream;
+mod suspicion;
 
 pub use access::{ANYONE, Keyring, check_name, client_of, new_dated_token, new_token, refusal_of_unknown};
 pub use meters::{Meters, RequestLabel};

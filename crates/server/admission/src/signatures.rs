@@ -10,8 +10,8 @@ use tollgate_api::Tag;
 use tollgate_directory::View;
 use tollgate_flow::{Cause, Refusals};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment, Verdict,
-    Verifier,
+    Backend, ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment,
+    Verdict, Verifier,
 };
 use tollgate_topology::RangeMap;
 
@@ -58,7 +58,8 @@ pub struct CheckedRequest {
 struct Checking {
     stream: Arc<AdmittedStream>,
     arrived: Instant,
-    is_suspect: bool,
+    /// What to expect, if its stream is checked apart.
+    forged_share: Option<f32>,
     is_flood: bool,
     is_sheddable: bool,
     passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
@@ -84,8 +85,16 @@ impl SignatureChecker {
             drop(spent);
             batch.iter().for_each(|part| self.screen.hot_slots.note(part.payments().map(SignedPayment::id)));
             batch.iter_mut().for_each(|part| spare_overloaded_shards(self, started, part));
-            verify(&mut verifier, &mut batch);
+            // The others' payments go on before a suspect's are checked, and so never wait for those.
+            let mut suspects = Vec::from_iter(batch.extract_if(.., |part| part.forged_share.is_some()));
+            verify(&mut verifier, 0.0, &mut batch);
             distribute(self, batch, started);
+            if !suspects.is_empty() {
+                for part in suspects.chunks_mut(1) {
+                    verify(&mut verifier, part[0].forged_share.unwrap_or_default(), part);
+                }
+                distribute(self, suspects, started);
+            }
         }
     }
 }
@@ -113,18 +122,10 @@ fn spare_overloaded_shards(checker: &SignatureChecker, now: Instant, part: &mut 
     *checker.admission.meters().refusals.lock() += refusals;
 }
 
-/// One forged signature makes the verification of its whole batch several times slower, so the payments of a
-/// suspected stream are verified one by one.
-fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
-    let trusted = batch.iter().filter(|part| !part.is_suspect).flat_map(Checking::payments);
-    let mut results = verifier.verify(trusted).into_iter();
-    for part in batch {
-        if part.is_suspect {
-            part.drop_forgeries(|payment| verifier.verify([payment])[0]);
-        } else {
-            part.drop_forgeries(|_| results.next().expect("there is a result for each payment"));
-        }
-    }
+fn verify(verifier: &mut Verifier, forged_share: f32, parts: &mut [Checking]) {
+    let payments = parts.iter().flat_map(Checking::payments);
+    let mut results = verifier.verify_expecting(forged_share, payments).into_iter();
+    parts.iter_mut().for_each(|part| part.drop_forgeries(&mut results, verifier.backend()));
 }
 
 /// All requests with the same home shard go to the same lane. So each lane builds batches for only some
@@ -173,11 +174,11 @@ impl Checking {
         now: Instant,
         spent: &SpentCoins,
     ) -> Self {
-        let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(requests.len()));
+        let (forged_share, passed) = (stream.suspicion().forged_share(), Vec::with_capacity(requests.len()));
         let mut part = Self {
             stream,
             arrived,
-            is_suspect,
+            forged_share,
             is_flood,
             is_sheddable,
             passed,
@@ -213,20 +214,25 @@ impl Checking {
         })
     }
 
-    fn drop_forgeries(&mut self, mut check: impl FnMut(&SignedPayment) -> Result<(), Rejection>) {
+    fn drop_forgeries(
+        &mut self,
+        results: &mut impl Iterator<Item = Result<(), Rejection>>,
+        backend: Backend,
+    ) {
         let (mut genuine, mut forged) = (0, 0);
         self.passed.retain(|(tag, cost, client_request)| {
             let ClientRequest::Submit(payment) = client_request else { return true };
-            let Err(rejection) = check(payment) else {
-                genuine += 1;
+            let signatures = payment.signatures().len() + payment.proofs().len();
+            let Err(rejection) = results.next().expect("there is a result for each payment") else {
+                genuine += signatures;
                 return true;
             };
-            forged += 1;
+            forged += signatures;
             self.refused.push((*tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
             self.refused_cost += cost;
             false
         });
-        self.stream.judge(genuine, forged);
+        self.stream.judge(genuine, forged, backend);
     }
 }
 

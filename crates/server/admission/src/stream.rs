@@ -3,33 +3,24 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use tollgate_api::{Replier, Tag};
-use tollgate_payment::{ClientResponse, RetryReason};
+use tollgate_payment::{Backend, ClientResponse, RetryReason};
 use tollgate_topology::ClientId;
 
-use crate::meters::Meters;
-
-/// The suspicion that one forged signature adds. Each valid payment takes away 1.
-const FORGERY: u64 = 256;
-const SUSPECT_ABOVE: u64 = 4 * FORGERY;
-const MAX_SUSPICION: u64 = 16 * FORGERY;
+use crate::{meters::Meters, suspicion::Suspicion};
 
 /// What the node holds for a stream, a client, or all of them.
 #[derive(Default)]
 pub struct MemoryAccount {
     /// The cost of the admitted requests that are not yet answered.
     held: AtomicU64,
-    suspicion: AtomicU64,
+    suspicion: Mutex<Suspicion>,
 }
 
 impl MemoryAccount {
     pub fn held(&self) -> u64 {
         self.held.load(Relaxed)
-    }
-
-    fn judge(&self, genuine: u64, forged: u64) {
-        let suspicion = (self.suspicion.load(Relaxed) + forged * FORGERY).saturating_sub(genuine);
-        self.suspicion.store(suspicion.min(MAX_SUSPICION), Relaxed);
     }
 }
 
@@ -69,20 +60,20 @@ impl AdmittedStream {
         }
     }
 
-    /// Whether it has lately sent more forgeries than accidents explain.
-    pub fn is_suspect(&self) -> bool {
-        self.own.suspicion.load(Relaxed) > SUSPECT_ABOVE
+    pub(crate) fn suspicion(&self) -> Suspicion {
+        *self.own.suspicion.lock()
     }
 
-    /// Records how many of the stream's payments had valid and forged signatures.
-    pub fn judge(&self, genuine: u64, forged: u64) {
-        self.own.judge(genuine, forged);
-        self.client.judge(genuine, forged);
+    /// Records how many signatures the stream's genuine and forged payments had.
+    pub(crate) fn judge(&self, genuine: usize, forged: usize, backend: Backend) {
+        for account in [&self.own, &*self.client] {
+            account.suspicion.lock().note(genuine, forged, backend);
+        }
     }
 
     /// Starts with the client's suspicion, so that a forger gains nothing by opening another stream.
     pub(super) fn inherit_suspicion(&self) {
-        self.own.suspicion.store(self.client.suspicion.load(Relaxed), Relaxed);
+        *self.own.suspicion.lock() = *self.client.suspicion.lock();
     }
 
     pub(super) fn hold(&self, cost: u64) {

@@ -142,3 +142,28 @@ fn two_forgeries_cannot_cancel_out_in_a_batch() {
     };
     assert_verdicts(&[shifted(1, Scalar::ONE), shifted(2, -Scalar::ONE)]);
 }
+
+#[test]
+fn what_a_verifier_expects_changes_no_verdict() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use tollgate_payment::{Backend, Verifier};
+
+    let mut random = StdRng::seed_from_u64(1);
+    for (count, forged_share) in [(5, 0.3), (17, 0.1), (47, 0.02), (100, 0.02), (130, 0.1), (70, 1.0)] {
+        let payment = |nonce| {
+            let signed = sign(&Draft { nonce, ..transfer() });
+            let wrong = [key(9).sign(&ledger().id, &signed.payment().digest())];
+            match random.random_bool(forged_share) {
+                true => (signed.payment().with_signatures(&wrong).unwrap(), forgery(Some(0))),
+                false => (signed, Ok(())),
+            }
+        };
+        let (payments, verdicts): (Vec<_>, Vec<_>) = (0..count).map(payment).unzip();
+        for backend in [Backend::fastest(), Backend::Fallback] {
+            for expected in [0.0, 0.01, 0.03, 0.1, 1.0] {
+                let results = Verifier::new(ledger(), backend, [7; 32]).verify_expecting(expected, &payments);
+                assert_eq!(results, verdicts, "{count} payments, expecting {expected}");
+            }
+        }
+    }
+}

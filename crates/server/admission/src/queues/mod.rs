@@ -41,8 +41,6 @@ const WORTHWHILE_COST: u64 = BATCH_COST / 2;
 const BATCH_GAP: Duration = Duration::from_micros(1_500);
 /// A client may hold this many times the free memory. A single stream may hold only as much as is free.
 const CLIENT_SHARE: u64 = 4;
-/// The signatures of a stream that is suspected of forgery are checked one by one, at up to this many times the cost.
-const SUSPECT_SURCHARGE: u64 = 4;
 /// What is known about a stream is kept for this long after its last request.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
@@ -270,6 +268,7 @@ impl Admission {
         while taken < BATCH_COST {
             let serve_client = |ClientQueues { streams, .. }: &mut ClientQueues| {
                 let minimum_share = demand.minimum_share(client_count * streams.len());
+                let mut suspicion = None;
                 streams.turn(|it| {
                     *queued -= it.shed(now);
                     let Served { request, arrived, charge } = it.queue.pop()?;
@@ -286,7 +285,7 @@ impl Admission {
                     let part = parts.last_mut().expect("it was just made");
                     part.arrived = part.arrived.min(self.began + arrived);
                     part.requests.push(request);
-                    Some(if it.stream.is_suspect() { charge * SUSPECT_SURCHARGE } else { charge })
+                    Some(suspicion.get_or_insert_with(|| it.stream.suspicion()).charge(charge))
                 })
             };
             if clients.turn(serve_client).is_none() {
