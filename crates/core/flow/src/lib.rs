@@ -3,7 +3,7 @@
 //! A request meets them in this order, and docs/overload.md explains why:
 //!
 //! 1. [`Intake`] says how fast its stream is read.
-//! 2. It waits in its [`StreamQueue`], which refuses it if that takes too long.
+//! 2. A payment waits in its [`StreamQueue`], which refuses it if that takes too long.
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
 //! 4. A payment for a congested shard waits in that shard's [`Line`], unless [`Closures`] say that it would wait in vain.
 //! 5. If it was refused, [`RefusalPace`] says when its client hears that.

@@ -1,12 +1,9 @@
-//! One stream's queue of requests, and the rule for refusing them.
+//! One stream's queue of payments, and the rule for refusing them.
 //!
 //! A long queue is good after a burst or a stall, since it will drain. It is bad when the stream keeps sending too
 //! much, since it then only adds latency. The two look alike at first, so the node is patient until the queue is plainly
 //! too old. From then on the stream is a *flood*. What it had queued is still served, but its new payments may wait only
 //! briefly, until it has stopped being refused.
-//!
-//! Look-ups go first, and are never refused for having waited. They are cheap, and a client needs them most when its
-//! payments are in doubt.
 
 use std::{collections::VecDeque, ops::Range, time::Duration, vec};
 
@@ -59,7 +56,6 @@ type Arrival = (Duration, vec::IntoIter<TaggedRequest>);
 /// The node bounds the memory of what it pushes.
 #[derive(Default)]
 pub struct StreamQueue {
-    look_ups: VecDeque<Arrival>,
     payments: VecDeque<Arrival>,
     demand: Demand,
     flood: Range<Duration>,
@@ -76,20 +72,16 @@ pub struct Served {
 }
 
 impl StreamQueue {
-    /// Queues requests that were admitted, out of so many that were `offered`.
-    pub fn push(&mut self, now: Duration, offered: usize, mut admitted: Vec<TaggedRequest>) {
+    /// Queues payments that were admitted, out of so many that were `offered`.
+    pub fn push(&mut self, now: Duration, offered: usize, admitted: Vec<TaggedRequest>) {
         self.demand.offer(now, offered);
-        let look_ups = admitted.extract_if(.., |(_, request)| request.is_look_up()).collect();
-        for (queue, requests) in [(&mut self.look_ups, look_ups), (&mut self.payments, admitted)] {
-            queue.extend((!requests.is_empty()).then(|| (now, requests.into_iter())));
-        }
+        self.payments.extend((!admitted.is_empty()).then(|| (now, admitted.into_iter())));
     }
 
     pub fn pop(&mut self) -> Option<Served> {
-        let queue = if self.look_ups.is_empty() { &mut self.payments } else { &mut self.look_ups };
-        let (arrived, requests) = queue.front_mut()?;
+        let (arrived, requests) = self.payments.front_mut()?;
         let (arrived, request) = (*arrived, requests.next().expect("an arrival is never empty"));
-        queue.pop_front_if(|(_, rest)| rest.len() == 0);
+        self.payments.pop_front_if(|(_, rest)| rest.len() == 0);
         self.demand.serve(1);
         Some(Served { charge: self.demand.charge(cost(&request.1)), request, arrived })
     }

@@ -4,9 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_flow::{FairQueue, Intake, RefusalPace, StreamQueue};
-use tollgate_payment::{
-    ClientRequest, ClientResponse, PaymentId, PaymentStatus, Retry, RetryReason, Verdict,
-};
+use tollgate_payment::{ClientRequest, ClientResponse, PaymentStatus, Retry, RetryReason, Verdict};
 
 /// The node's work in each step. It is enough for 40 payments.
 const WORK_PER_MS: i64 = 4000;
@@ -58,10 +56,10 @@ fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
                 client.intake.note_read(batch);
                 client.unread -= batch;
             }
-            requests.push((0, ClientRequest::Status(PaymentId([0; 32]))));
+            client.answer(now, vec![(0, ClientResponse::Status(PaymentStatus::NotFound))]);
+            work -= LOOK_UP_WORK;
             queue.push(now, requests.len(), requests);
             while let Some((_, refused)) = queue.shed(now) {
-                assert!(refused.as_slice().iter().all(|(_, request)| !request.is_look_up()));
                 client.answer(now, vec![(0, payment.1.deferred(OVERLOADED)); refused.len()]);
                 client.refused += refused.len();
                 client.last_trouble_ms = ms;
@@ -71,13 +69,9 @@ fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
         while work > 0 {
             let serve = |(number, queue): &mut (usize, StreamQueue)| {
                 let (served, client) = (queue.pop()?, &mut clients[*number]);
-                let answer = match served.request.1.is_look_up() {
-                    true => ClientResponse::Status(PaymentStatus::NotFound),
-                    false => ClientResponse::Submit(Verdict::Accepted),
-                };
-                client.answer(now, vec![(0, answer)]);
-                client.accepted += usize::from(!served.request.1.is_look_up());
-                work -= if served.request.1.is_look_up() { LOOK_UP_WORK } else { PAYMENT_WORK };
+                client.answer(now, vec![(0, ClientResponse::Submit(Verdict::Accepted))]);
+                client.accepted += 1;
+                work -= PAYMENT_WORK;
                 if now - served.arrived > Duration::from_millis(100) {
                     client.last_trouble_ms = ms;
                 }

@@ -32,7 +32,7 @@ pub struct AdmittedStream {
     pub party: ClientId,
     pub(super) replier: Replier,
     pub(super) own: MemoryAccount,
-    /// Requests that were refused as overloaded after leaving the queue, and that the queue still counts as
+    /// Payments that were refused as overloaded after leaving the queue, and that the queue still counts as
     /// served.
     pub(super) refused_after_queue: AtomicU64,
     pub(super) client: Arc<MemoryAccount>,
@@ -45,7 +45,8 @@ impl AdmittedStream {
     /// overloaded do not count as served. Otherwise a flood that is refused quickly would look like a stream
     /// that is served in full.
     pub fn answer(&self, responses: Vec<(Tag, ClientResponse)>, cost: u64) {
-        let retries = responses.iter().filter_map(|(_, answer)| answer.retry());
+        let verdicts = responses.iter().filter(|(_, answer)| matches!(answer, ClientResponse::Submit(_)));
+        let retries = verdicts.filter_map(|(_, answer)| answer.retry());
         let refused_after_queue = retries.filter(|retry| retry.reason == RetryReason::Overloaded).count();
         self.refused_after_queue.fetch_add(refused_after_queue as u64, Relaxed);
         self.dismiss(responses, cost);

@@ -9,6 +9,7 @@
 //! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
 //! [`backpressure`](crate::backpressure).
 
+mod look_ups;
 mod overdraft;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ pub use tollgate_flow::{TaggedRequest, cost};
 use tollgate_payment::{ClientResponse, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
-use self::overdraft::Overdraft;
+use self::{look_ups::LookUps, overdraft::Overdraft};
 use crate::access::ANYONE;
 use crate::meters::Meters;
 use crate::stream::{AdmittedStream, MemoryAccount};
@@ -35,6 +36,8 @@ pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
 const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
+/// Look-ups may fill this much of every batch, and payments the rest. Each kind also gets what the other leaves.
+const LOOK_UPS_COST: u64 = BATCH_COST / 3;
 /// A smaller batch than this waits until [`BATCH_GAP`] after the last one, whichever thread took that. Every batch costs
 /// wake-ups, and as much arithmetic as several more signatures. The lanes would not send it on before their next round anyway.
 const WORTHWHILE_COST: u64 = BATCH_COST / 2;
@@ -69,6 +72,7 @@ pub struct Admission {
 #[derive(Default)]
 struct AdmissionState {
     clients: FairQueue<ClientId, ClientQueues>,
+    look_ups: LookUps,
     /// The total cost of the queued requests.
     queued: u64,
     /// When a batch may be taken however small it is.
@@ -113,7 +117,8 @@ impl Admission {
         replier: &Replier,
     ) {
         let mut guard = self.state.lock();
-        let (now, offered, state) = (now - self.began, requests.len(), &mut *guard);
+        let offered = requests.iter().filter(|(_, request)| !request.is_look_up()).count();
+        let (arrived, now, state) = (now, now - self.began, &mut *guard);
         let client = state.clients.enter(&client_id, ClientQueues::default);
         let replier = &client.joint_streams.join(replier, &mut requests);
         let queued = client.streams.enter(replier, || {
@@ -131,6 +136,8 @@ impl Admission {
         queued.last_arrival = now;
         queued.stream.hold(cost);
         queued.queue.note_refused_later(now, queued.stream.refused_after_queue.swap(0, Relaxed));
+        let look_ups = requests.extract_if(.., |(_, request)| request.is_look_up()).collect();
+        state.look_ups.push(arrived, client_id, &queued.stream, look_ups);
         queued.queue.push(now, offered, requests);
         state.demand.offer(now, offered);
         let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
@@ -263,8 +270,9 @@ impl Admission {
     }
 
     fn take_batch(&self, state: &mut AdmissionState, now: Instant) -> Vec<StreamBatch> {
-        let (AdmissionState { clients, queued, demand, .. }, now) = (state, now - self.began);
-        let (mut parts, mut taken, client_count) = (Vec::<StreamBatch>::new(), 0, clients.len());
+        let (AdmissionState { clients, look_ups, queued, demand, .. }, now) = (state, now - self.began);
+        let (mut batch, mut parts, client_count) = (Vec::new(), Vec::<StreamBatch>::new(), clients.len());
+        let mut taken = look_ups.take(LOOK_UPS_COST, &mut batch);
         while taken < BATCH_COST {
             let serve_client = |ClientQueues { streams, .. }: &mut ClientQueues| {
                 let minimum_share = demand.minimum_share(client_count * streams.len());
@@ -293,8 +301,9 @@ impl Admission {
             }
         }
         demand.serve(parts.iter().map(|part| part.requests.len()).sum());
-        *queued -= taken;
-        parts
+        *queued -= taken + look_ups.take(BATCH_COST.saturating_sub(taken), &mut batch);
+        batch.append(&mut parts);
+        batch
     }
 }
 

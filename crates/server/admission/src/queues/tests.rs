@@ -257,6 +257,40 @@ fn look_ups_go_first_and_are_not_refused_with_the_payments_around_them() {
     assert_eq!(take(&admission, start + 5000 * MS, 1)[0].requests, look_ups);
 }
 
+/// The shares of the work that look-ups and payments get, in percent, while so many clients have a backlog of each.
+fn percents_of(pollers: u32, payers: u32) -> [u64; 2] {
+    let (admission, now) = with_room_for(1_000_000);
+    let look_ups = vec![(0, ClientRequest::Status(PaymentId([0; 32]))); 10_000];
+    for poller in (0..pollers).map(TestClient::of) {
+        admission.offer(now, poller.client, look_ups.clone(), &poller.replier);
+    }
+    (0..payers).for_each(|payer| TestClient::of(payer).ask(&admission, now, 2000));
+    let requests = Vec::from_iter(take(&admission, now, 10).into_iter().flat_map(|part| part.requests));
+    let cost_of = |is_look_up| -> u64 {
+        requests.iter().filter(|(_, it)| it.is_look_up() == is_look_up).map(|(_, it)| cost(it)).sum()
+    };
+    [true, false].map(|is_look_up| 100 * cost_of(is_look_up) / (10 * BATCH_COST))
+}
+
+#[test]
+fn payments_and_look_ups_each_have_a_share_that_the_other_cannot_take() {
+    for (pollers, payers) in [(100, 1), (1, 100), (1, 1)] {
+        let [look_ups, payments] = percents_of(pollers, payers);
+        assert!(look_ups >= 33 && payments >= 60, "{pollers} and {payers}: {look_ups}% and {payments}%");
+    }
+    assert!(percents_of(1, 0)[0] >= 100 && percents_of(0, 1)[1] >= 100);
+}
+
+#[test]
+fn a_status_query_does_not_wait_behind_another_clients_backlog_of_them() {
+    let (admission, now) = with_room_for(100_000);
+    let (pollers, calm) = ([(); 8].map(|()| TestClient::of(1)), TestClient::of(2));
+    let look_up = (0, ClientRequest::Status(PaymentId([0; 32])));
+    pollers.iter().for_each(|it| admission.offer(now, it.client, vec![look_up.clone(); 5000], &it.replier));
+    admission.offer(now, calm.client, vec![look_up], &calm.replier);
+    assert_eq!(calm.share_of(&take(&admission, now, 1)), 1);
+}
+
 #[test]
 fn work_that_stays_unanswered_always_leaves_room_for_others() {
     let (admission, now) = with_room_for(1000);
