@@ -68,6 +68,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
+    pub fn has_caught_up(&self) -> bool {
+        self.witnessing.startup().has_caught_up() && !self.has_forked()
+    }
+
     pub fn status(&self, now: Now, log: &LogWriter, witnesses: &Contacts) -> ReplicaStatus {
         let (applied, last_index) = (self.raft.applied_index(), self.raft.last_index());
         let phase = match self.fetcher.bytes() {
@@ -91,7 +95,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             applied_term: self.state().map_or(0, |state| state.applied.term),
             applied_hash: self.state().map(|state| state.hash).unwrap_or_default(),
             lag,
-            has_caught_up: self.witnessing.startup().has_caught_up() && !self.has_forked(),
+            has_caught_up: self.has_caught_up(),
             has_forked: self.has_forked(),
             is_hung: self.disk_watch.is_hung(now, log.synced()),
             witnessing: self.state().map(|state| self.witnessing.status((witnesses, now), &self.raft, state)),
