@@ -108,6 +108,7 @@
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
 - [Owners that are policies](policies.md)
+- [Polls, resends and forgeries](polls-and-forgeries.md)
 - [What the public API costs](public-api.md)
 - [Batching Python's submissions](python-batches.md)
 - [A steady leader is missed sooner, and a slightly slow one stays longer](quicker-failover.md)

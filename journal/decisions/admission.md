@@ -140,8 +140,8 @@ Only when it sends 64 times what it is served does the rest wait there, and [rec
 
 ## In detail: look-ups are refused last
 
-A client needs status queries most when its payments are in doubt. So a stream's look-ups have a queue of their own, which is served
-first and has no limit on waiting. They are charged first against the rate limit, some memory is kept for them, and neither backpressure nor a slow shard
+A client needs status queries most when its payments are in doubt. So look-ups have a queue of their own, which has [a third of the work](polls-and-forgeries.md)
+and no limit on waiting. They are charged first against the rate limit, some memory is kept for them, and neither backpressure nor a slow shard
 refuses them. A stream with 16,384 unanswered look-ups is not read until some are answered. Its look-ups also wait while all streams together have too many, and a client may have half of the 131,072 that others leave free. Nor does the deadline of 3 s refuse a status query while its
 shard is answering. The query waits for up to 30 s, and the intervals between its copies double. A query for a shard that is down waits 3 s for a follower's answer. Once one has
 waited in vain while 256 were waiting at its lane, a query is refused as soon as every member that is heard has said that it cannot tell. If no member is heard, only 256 may wait, and the rest are refused at once.

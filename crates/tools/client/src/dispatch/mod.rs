@@ -46,7 +46,7 @@ const TEND_EVERY: Duration = Duration::from_millis(20);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
-/// Payments and look-ups have windows and backlogs of their own, since a node serves look-ups first. A status query
+/// Payments and look-ups have windows and backlogs of their own, since a node queues the two apart. A status query
 /// then never waits behind payments, and its quick answer is not taken for a sign that the node has room for them.
 type Kind = usize;
 const KINDS: usize = 2;
