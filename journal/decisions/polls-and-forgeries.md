@@ -38,6 +38,22 @@ Each is one run of 10 s, on a machine with a load average of 70 to 150, and with
 
 So these runs show no gain, and `polls` misses the aim that p99 at most doubles, before and after. We did not find out how much of that is the generator's share of the cores.
 
+## On a quiet machine
+
+These are three turns each on a 32-core EPYC without IFMA, with files in memory. "Before" is 3b03aba3. No answer was wrong.
+
+| | before | after |
+| --- | --- | --- |
+| `retail`, 9 nodes with `cores=2`, 72,000 a second, 10 s: µs a payment | 124.0, 118.6, 120.0 | 115.5, 119.5, 122.9 |
+| its p50, ms | 15.9, 14.9, 15.5 | 14.7, 15.4, 16.0 |
+| its p99, ms | 35.3, 33.0, 34.3 | 32.3, 33.8, 34.8 |
+| `after-outage`, 6 nodes, 50,000 a second, 6 s: µs a payment | 243, 235, 243 | 234, 234, 234 |
+| p99 of its group `main`, ms | 87, 80, 81 | 68, 80, 94 |
+| of `forger` | 91, 79, 87 | 73, 79, 96 |
+| of `tills` | 279, 272, 276 | 264, 270, 285 |
+
+So the changes neither gain nor cost anything beyond noise, except perhaps 3% of the CPU under polls. Both accepted 99.4 to 99.7% of what `main` offered. The shares and the charges act only when a node's queue is full, and we timed no such run. Nor did we time each change by itself.
+
 ## In detail
 
 - **Suspicion** is the forged share of about the last 1,024 signatures, and all of a rejected payment's count. Above one in 200 the stream is checked apart, in the size of batch for which `Backend::best_batch` expects the least cost.
