@@ -30,6 +30,7 @@
 - [Where CI's time goes](ci-time.md)
 - [The claim protocol](claim-protocol.md)
 - [A coin in 24 bytes](coin-tags.md)
+- [A lane does not wait for a cold row of history](cold-look-ups.md)
 - [What a node's return costs](coming-back.md)
 - [A replica compares its payments before it gives up its state](comparing-before-a-snapshot.md)
 - [The console's charts](console-charts.md)

@@ -187,7 +187,11 @@ impl<H: History> Shard<H> {
 
     /// Call it once in each turn of the lane. Between two calls a leader screens only so much.
     pub fn begin_turn(&mut self) {
-        self.proposer.iter_mut().for_each(|proposer| proposer.begin_turn(&self.state));
+        let has_diverged = self.has_diverged();
+        if let Some(proposer) = &mut self.proposer {
+            proposer.has_diverged = has_diverged;
+            proposer.begin_turn(&self.state);
+        }
     }
 
     /// Whether the shard has work left for the next turn, which should then come at once.
@@ -212,6 +216,7 @@ impl<H: History> Shard<H> {
         if let Some(proposer) = &mut self.proposer {
             proposer.capacity.ceiling = self.ceiling;
             proposer.expire(now);
+            proposer.force_cold_reads(now, &self.state);
             if now >= self.next_floor.0 {
                 let next = (now + self.tuning.floor_interval, self.state.highest_aborted_ticket());
                 if let (_, Some(floor)) = std::mem::replace(&mut self.next_floor, next) {

@@ -2,6 +2,8 @@
 
 #[path = "shard/bounds.rs"]
 mod bounds;
+#[path = "shard/cold.rs"]
+mod cold;
 #[path = "shard/contest.rs"]
 mod contest;
 #[path = "shard/copies.rs"]

@@ -13,6 +13,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -70,8 +71,14 @@ impl Writer {
         let temporary = path.with_added_extension(UNFINISHED);
         let file = options.read(true).write(true).open(&temporary);
         let key = rand::random();
-        let file =
-            SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
+        let file = SealedFile {
+            file: file.at(&temporary)?,
+            path: temporary,
+            key,
+            bytes: 0,
+            unfinished: true,
+            can_tell_cached: true.into(),
+        };
         let mut writer = Self {
             file,
             path: path.to_owned(),
@@ -139,6 +146,8 @@ pub struct SealedFile {
     key: u64,
     bytes: u64,
     unfinished: bool,
+    /// Whether its file system can refuse a read that would wait.
+    can_tell_cached: AtomicBool,
 }
 
 impl SealedFile {
@@ -148,8 +157,14 @@ impl SealedFile {
         let bytes = file.metadata().at(path)?.len();
         let mut key = [0; 8];
         file.read_exact_at(&mut key, KEY_OFFSET).at(path)?;
-        let file =
-            Self { file, path: path.to_owned(), key: u64::from_le_bytes(key), bytes, unfinished: false };
+        let file = Self {
+            file,
+            path: path.to_owned(),
+            key: u64::from_le_bytes(key),
+            bytes,
+            unfinished: false,
+            can_tell_cached: true.into(),
+        };
 
         let (magic, found, _key): ([u8; 8], u32, u64) = file.decode(0..BODY_OFFSET)?;
         if magic != MAGIC {
@@ -171,11 +186,42 @@ impl SealedFile {
 
     /// Reads and verifies the frame that lies at `place`.
     pub fn read(&self, place: Range<u64>) -> Result<Vec<u8>> {
+        let mut frame = self.room_for(&place)?;
+        self.file.read_exact_at(&mut frame, place.start).at(&self.path)?;
+        self.check(place, frame)
+    }
+
+    /// `None` if the frame is not in the page cache. The kernel then fetches it in the background. Where the file system cannot
+    /// tell, this waits like [`Self::read`].
+    pub fn read_at_once(&self, place: Range<u64>) -> Result<Option<Vec<u8>>> {
+        #[cfg(target_os = "linux")]
+        if self.can_tell_cached.load(Relaxed) {
+            use rustix::io::{Errno, ReadWriteFlags, preadv2};
+            let mut frame = self.room_for(&place)?;
+            let length = frame.len();
+            let into = &mut [std::io::IoSliceMut::new(&mut frame)];
+            match preadv2(&self.file, into, place.start, ReadWriteFlags::NOWAIT) {
+                Ok(read) if read == length => return self.check(place, frame).map(Some),
+                Ok(1..) | Err(Errno::AGAIN) => {
+                    let length = std::num::NonZero::new(length as u64);
+                    _ = rustix::fs::fadvise(&self.file, place.start, length, rustix::fs::Advice::WillNeed);
+                    return Ok(None);
+                }
+                // If the disk is at fault, the usual read says so.
+                Ok(0) | Err(_) => self.can_tell_cached.store(false, Relaxed),
+            }
+        }
+        self.read(place).map(Some)
+    }
+
+    fn room_for(&self, place: &Range<u64>) -> Result<Vec<u8>> {
         if place.end > self.bytes || place.end.saturating_sub(place.start) < CHECKSUM_BYTES {
             return Err(self.damage("the file is cut short"));
         }
-        let mut frame = vec![0; (place.end - place.start) as usize];
-        self.file.read_exact_at(&mut frame, place.start).at(&self.path)?;
+        Ok(vec![0; (place.end - place.start) as usize])
+    }
+
+    fn check(&self, place: Range<u64>, mut frame: Vec<u8>) -> Result<Vec<u8>> {
         let length = frame.len() - CHECKSUM_BYTES as usize;
         if frame[length..] != checksum(self.key, place.start, &frame[..length]) {
             return Err(self.damage(&format!("bytes {place:?} fail their checksum")));

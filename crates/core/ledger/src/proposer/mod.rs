@@ -11,6 +11,7 @@ mod arrivals;
 mod backlog;
 mod busy;
 mod capacity;
+mod cold_reads;
 mod contest;
 mod drain;
 mod offered;
@@ -166,6 +167,7 @@ pub(crate) struct Proposer {
     closed_reads: Vec<Waiter>,
     /// Status queries whose payments expire with an entry that is on its way.
     reads_awaiting_time: Vec<(ReplyTo, Read)>,
+    cold_reads: cold_reads::ColdReads,
     spenders: Spenders,
     pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
@@ -203,6 +205,7 @@ impl Proposer {
             growth: Growth::default(),
             has_diverged: false,
             reads_awaiting_time: Vec::new(),
+            cold_reads: Default::default(),
             timekeeper: Timekeeper::default(),
         }
     }
@@ -259,8 +262,16 @@ impl Proposer {
     }
 
     fn take_read<H: History>(&mut self, state: &ShardState<H>, caller: ReplyTo, read: Read) {
+        match state.read_at_once(&read) {
+            Ok(reply) => self.take_read_with(caller, read, reply),
+            Err(_) => self.await_disk(caller, read),
+        }
+    }
+
+    /// `present` is what the state says now.
+    fn take_read_with(&mut self, caller: ReplyTo, read: Read, present: ShardReply) {
         let waiting = self.open_reads.len() + self.reads_awaiting_time.len();
-        match (state.read(&read), read) {
+        match (present, read) {
             (
                 reply @ (ShardReply::Accepted
                 | ShardReply::Expired
@@ -625,6 +636,7 @@ impl Proposer {
             Waiter::Read(caller, _) | Waiter::LastLook(PendingWrite { caller, .. }) => caller,
         });
         let readers = readers.chain(self.reads_awaiting_time.into_iter().map(|(caller, _)| caller));
+        let readers = readers.chain(self.cold_reads.into_callers());
         writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, ShardReply::Elsewhere));
         self.replies
     }

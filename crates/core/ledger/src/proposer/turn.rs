@@ -32,6 +32,7 @@ impl Proposer {
     /// Renews the allowance, and spends it on the backlog first.
     pub fn begin_turn<H: History>(&mut self, state: &ShardState<H>) {
         self.screened = 0;
+        self.resume_cold_reads(state);
         self.screen_backlog(state);
     }
 

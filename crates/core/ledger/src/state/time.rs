@@ -12,8 +12,10 @@
 //!    timestamps to move it, one shard with wrong clocks would expire payments on all the others.
 //! 4. No payment's timestamp is past its expiry.
 
+use std::convert::Infallible;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_multiraft::disk::History;
+use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::PaymentId;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Timestamp;
@@ -60,15 +62,24 @@ pub(crate) fn is_past_expiry(time: Timestamp, payment: &PaymentId) -> bool {
 impl<H: History> ShardState<H> {
     /// What the home says of a payment. Only `NotFound` can change.
     pub(super) fn status(&self, payment: &PaymentId) -> ShardReply {
+        let Ok(status) = self.status_with(payment, |it| Ok::<_, Infallible>(self.record(it)));
+        status
+    }
+
+    pub(super) fn status_with<E>(
+        &self,
+        payment: &PaymentId,
+        record: impl FnOnce(&PaymentId) -> Result<Option<HistoryRecord>, E>,
+    ) -> Result<ShardReply, E> {
         if self.is_too_old(payment) && !planted(Bug::ReadBelowHorizon) {
-            return ShardReply::TooOld;
+            return Ok(ShardReply::TooOld);
         }
-        match (self.record(payment), self.is_past_expiry(payment)) {
+        Ok(match (record(payment)?, self.is_past_expiry(payment)) {
             (Some(_), true) if planted(Bug::ExpireAccepted) => ShardReply::Expired,
             (Some(_), _) => ShardReply::Accepted,
             (None, true) => ShardReply::Expired,
             (None, false) => ShardReply::NotFound,
-        }
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use tollgate_ledger::{
     Waiting, Write,
 };
 use tollgate_multiraft::StateMachine;
-use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
+use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord, NotAtHand};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, IdRange, NodeId, Timestamp};
 
@@ -17,12 +17,17 @@ pub const TAG_KEY: TagKey = TagKey([7; 16]);
 type Rows = BTreeMap<PaymentId, Vec<(Author, HistoryRecord)>>;
 
 #[derive(Clone, Default)]
-pub struct MemoryHistory(Rc<RefCell<Rows>>, Rc<Cell<usize>>);
+pub struct MemoryHistory(Rc<RefCell<Rows>>, Rc<Cell<usize>>, Rc<Cell<bool>>);
 
 impl MemoryHistory {
     /// The number of look-ups since the last call. Judging an input whose coin is absent takes one look-up.
     pub fn take_lookups(&self) -> usize {
         self.1.take()
+    }
+
+    /// While it is cold, no row is at hand.
+    pub fn set_cold(&self, is_cold: bool) {
+        self.2.set(is_cold);
     }
 }
 
@@ -35,6 +40,14 @@ impl History for MemoryHistory {
             .iter()
             .find(|(author, record)| authors.count(*author, *record))
             .map(|it| it.1)
+    }
+
+    fn get_at_once(
+        &self,
+        payment: &PaymentId,
+        authors: &Authors,
+    ) -> Result<Option<HistoryRecord>, NotAtHand> {
+        if self.2.get() { Err(NotAtHand) } else { Ok(self.get(payment, authors)) }
     }
 
     fn insert(&self, author: Author, payment: PaymentId, record: HistoryRecord) {

@@ -40,6 +40,7 @@ pub use self::{
     damage::{can_open_runs, find_damage},
     recent::{Frozen, Recent},
     row::{HistoryRow, key},
+    run::{LookUp, Patience},
 };
 use self::{
     row::{HistoryKey, expiry, group_of, lowest_key},
@@ -143,8 +144,8 @@ impl HistoryStore {
         self.edition.load(SeqCst)
     }
 
-    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
-        self.runs.read().get(key, authors)
+    pub fn get(&self, key: HistoryKey, authors: &Authors, patience: Patience) -> Result<LookUp> {
+        self.runs.read().get(key, authors, patience)
     }
 
     /// The first `limit` rows of `range` from the ID `from` on that expire in `expiries`, ascending.

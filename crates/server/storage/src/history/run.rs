@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_multiraft::disk::Authors;
+use tollgate_multiraft::disk::{Authors, NotAtHand};
 use tollgate_topology::IdRange;
 
 use super::{
@@ -38,6 +38,15 @@ struct RunSummary {
 pub fn path_of(dir: &Path, number: u64) -> PathBuf {
     dir.join(format!("{number:010}.run"))
 }
+
+/// Whether a look-up may wait for the disk.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    Wait,
+    None,
+}
+
+pub type LookUp = std::result::Result<Option<HistoryRow>, NotAtHand>;
 
 pub struct Run {
     file: SealedFile,
@@ -110,22 +119,34 @@ impl Run {
         self.summary.expiries.contains(&expiry(key)) && self.summary.filter.may_have(key)
     }
 
-    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
-        let mut reader = self.read_from(key)?;
-        while let Some(row) = reader.next_row()?.filter(|row| row.key == key) {
-            if row.counts_for(authors) {
-                return Ok(Some(row));
+    pub fn get(&self, key: HistoryKey, authors: &Authors, patience: Patience) -> Result<LookUp> {
+        for number in self.first_block(key).. {
+            let place = self.place_of(number).expect("every first key has a block");
+            let block = match patience {
+                Patience::Wait => Some(self.file.read(place)?),
+                Patience::None => self.file.read_at_once(place)?,
+            };
+            let Some(block) = block else { return Ok(Err(NotAtHand)) };
+            let rows = block.as_chunks().0[first_row(&block, key)..].iter().map(HistoryRow::from_bytes);
+            if let Some(row) = rows.take_while(|it| it.key == key).find(|it| it.counts_for(authors)) {
+                return Ok(Ok(Some(row)));
+            } else if self.summary.first_keys.get(number as usize + 1) != Some(&key) {
+                break;
             }
         }
-        Ok(None)
+        Ok(Ok(None))
+    }
+
+    /// A key has a row for each author, so one that begins a block may also end the block before.
+    fn first_block(&self, key: HistoryKey) -> u64 {
+        self.summary.first_keys.partition_point(|&first| first < key).saturating_sub(1) as u64
     }
 
     /// A reader whose next row is the first with this key or a higher one.
     pub fn read_from(&self, key: HistoryKey) -> Result<RunReader<'_>> {
-        // A key has a row for each author, so one that begins a block may also end the block before.
-        let number = self.summary.first_keys.partition_point(|&first| first < key).saturating_sub(1) as u64;
+        let number = self.first_block(key);
         let block = self.block(number)?;
-        let at = block.as_chunks().0.partition_point(|row| HistoryRow::from_bytes(row).key < key);
+        let at = first_row(&block, key);
         Ok(RunReader { run: self, number, block, at })
     }
 
@@ -148,13 +169,19 @@ impl Run {
 
     /// Reads a block. A number past the last block gives no bytes.
     fn block(&self, number: u64) -> Result<Vec<u8>> {
-        let rows = self.rows().saturating_sub(number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
-        if rows == 0 {
-            return Ok(Vec::new());
-        }
-        let offset = BODY_OFFSET + number * SealedFile::framed(BLOCK_BYTES);
-        self.file.read(offset..offset + SealedFile::framed(rows * HistoryRow::BYTES))
+        self.place_of(number).map_or(Ok(Vec::new()), |place| self.file.read(place))
     }
+
+    fn place_of(&self, number: u64) -> Option<Range<u64>> {
+        let rows = self.rows().saturating_sub(number * BLOCK_ROWS).min(BLOCK_ROWS) as usize;
+        let offset = BODY_OFFSET + number * SealedFile::framed(BLOCK_BYTES);
+        (rows > 0).then(|| offset..offset + SealedFile::framed(rows * HistoryRow::BYTES))
+    }
+}
+
+/// The position of the first row with this key or a higher one.
+fn first_row(block: &[u8], key: HistoryKey) -> usize {
+    block.as_chunks().0.partition_point(|row| HistoryRow::from_bytes(row).key < key)
 }
 
 pub struct RunReader<'a> {

@@ -13,7 +13,7 @@ use tollgate_topology::IdRange;
 
 use super::{
     row::{GROUPS, HistoryKey, HistoryRow, expiry, group_of, groups_of, lowest_key, prefix},
-    run::Run,
+    run::{LookUp, Patience, Run},
 };
 use crate::failure::Result;
 
@@ -64,13 +64,14 @@ impl Runs {
         self.groups[group_of(old.expiries().start)].retain(|run| !Arc::ptr_eq(old, run));
     }
 
-    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
+    pub fn get(&self, key: HistoryKey, authors: &Authors, patience: Patience) -> Result<LookUp> {
         for run in self.groups[group_of(expiry(key))].iter().filter(|run| run.may_have(key)) {
-            if let Some(row) = run.get(key, authors)?.filter(|row| self.is_kept(run, row)) {
-                return Ok(Some(row));
+            let found = run.get(key, authors, patience)?.map(|it| it.filter(|row| self.is_kept(run, row)));
+            if !matches!(found, Ok(None)) {
+                return Ok(found);
             }
         }
-        Ok(None)
+        Ok(Ok(None))
     }
 
     /// Passes the rows from `from` on that expire in `expiries` and count for `authors` to `each`, ascending and once each,
