@@ -286,3 +286,18 @@ async fn two_removed_nodes_cannot_vouch_for_each_other() {
         assert!(!is_in, "the witness let them in")
     });
 }
+
+#[tokio::test]
+async fn no_refusal_ends_the_wait_for_a_removal_well() {
+    for code in ["no_such_route", "unavailable"] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint =
+            tollgate_client::Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let body = format!(r#"{{"code":"{code}","message":"no","retry":false}}"#);
+        let node = axum::Router::new().fallback((axum::http::StatusCode::NOT_FOUND, body));
+        let node = tokio::spawn(axum::serve(listener, node).into_future());
+        let outcome = tollgate_admin::Admin::new(endpoint).unwrap().await_removal("witness-1").await;
+        assert!(outcome.is_err(), "{code}");
+        node.abort();
+    }
+}
