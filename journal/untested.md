@@ -25,6 +25,9 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
 | `node drain` may call a node empty while a replica there still waits to compare its payments. Entries that a replica has stored but not applied are not compared. | [manual](../docs/replication.md#giving-up-a-state) |
 | The simulator's attack `slow-leader` fails in 42 of its first 200 seeds, such as 10, 11 and 17. The tests run the first eight. Nobody has traced it, or tried deabbc1e. | `tollgate-sim --attack slow-leader` |
+| A joined copy is told `overloaded` in place of a reason such as `parent_unseen`, and admission counts that as unserved. A stream with many such copies may pass for a flood. | `lane/src/copies.rs` |
+| A locker's log takes values of any size, and a page does not count rival bids. Six racing appends of 3 MiB would make a page that no client reads. The index's records are far smaller. | `archive/src/locker_log.rs` |
+| The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
@@ -41,3 +44,4 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | No test fails if a follower on its way to the present reads the archive or jumps over a split, or if a slow clock stops the read-back of a sealed payment. | Test each in the archiver. |
 | The follower's deletions have no bound on their listings, the secrets of 1.0.0 are not migrated in PostgreSQL, and no two indexes share a token amid failures. | Add each case again. |
 | Most cluster tests keep their files in memory, which narrows the time between an append and its sync. | Delay their syncs. |
+| No test shows that one dead connection has all others to that address closed. | Count the dials in `mesh/tests/mesh/calls.rs`. |

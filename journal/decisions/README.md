@@ -103,6 +103,7 @@
 - [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
 - [Six nodes on one machine](one-machine.md)
 - [One way to commit: with witnesses](one-way.md)
+- [Data of format 25 is opened as format 26](opening-format-25.md)
 - [Forming, watching and changing witnesses](operating-witnesses.md)
 - [The console, and following our own deployment guide](operations.md)
 - [CPU outside the lanes](outside-the-lanes.md)

@@ -16,6 +16,12 @@ use tollgate_probe::{Bug, planted, reached};
 use super::ShardState;
 
 impl<H: History> ShardState<H> {
+    /// Whether the payment's record is at hand. It never waits for the disk, so `false` says nothing.
+    pub fn shows_accepted_at_once(&self, payment: &PaymentId) -> bool {
+        let is_known = self.range.contains(payment) && !self.is_too_old(payment);
+        is_known && matches!(self.history_of(payment).get_at_once(payment, &self.authors), Ok(Some(_)))
+    }
+
     /// The serial of an accepted payment that is not below the horizon.
     pub fn serial_of(&self, payment: &PaymentId) -> Option<u64> {
         let is_known = self.range.contains(payment) && !self.is_too_old(payment);

@@ -45,3 +45,15 @@ fn a_deposed_leader_sends_its_waiting_look_ups_elsewhere() {
     leader.shard.lead(Duration::ZERO, false);
     assert_eq!(calls.map(|it| leader.reply(it)), [Some(ShardReply::Elsewhere); 2]);
 }
+
+#[test]
+fn a_replica_says_accepted_by_itself_only_from_a_row_that_is_at_hand() {
+    let mut leader = TestLeader::new();
+    let id = leader.mint(0).coin.payment;
+    assert!(leader.shard.state().shows_accepted_at_once(&id));
+    assert!(!leader.shard.state().shows_accepted_at_once(&mint(1).id()));
+    leader.history.set_cold(true);
+    leader.history.take_lookups();
+    assert!(!leader.shard.state().shows_accepted_at_once(&id));
+    assert_eq!(leader.history.take_lookups(), 0);
+}

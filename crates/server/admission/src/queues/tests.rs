@@ -130,12 +130,12 @@ fn wide_payments_are_charged_for_their_width() {
     assert!(narrow.share_of(&parts).abs_diff(wide.share_of(&parts) * 128) <= 128);
 }
 
-/// How many payments an honest client is served for each of one that has forged so many of 10,000, and opens a new stream.
-fn honest_per_forger(forged: usize) -> f64 {
+/// How many payments an honest client is served for each of one that has forged so many of its signatures, and opens a new stream.
+fn honest_per_forger(forged: usize, of: usize) -> f64 {
     let (admission, now) = with_room_for(100_000);
     let (forger, honest) = (TestClient::of(1), TestClient::of(2));
     forger.ask(&admission, now, 10);
-    take(&admission, now, 1)[0].stream.judge(10_000 - forged, forged, tollgate_payment::Backend::Ifma);
+    take(&admission, now, 1)[0].stream.judge(of - forged, forged, tollgate_payment::Backend::Ifma);
 
     let (forger, mut parts) = (TestClient::of(1), Vec::new());
     [&forger, &honest].iter().for_each(|client| client.ask(&admission, now, 400));
@@ -147,9 +147,11 @@ fn honest_per_forger(forged: usize) -> f64 {
 fn a_forger_is_charged_what_its_signatures_cost_even_on_a_new_stream() {
     // A signature takes 6 µs in a sound batch, 10 µs if one in a hundred is forged, and 14.5 µs alone.
     for (forged, cost) in [(10, 1.0), (100, 1.6), (1000, 2.45), (10_000, 2.45)] {
-        let ratio = honest_per_forger(forged);
+        let ratio = honest_per_forger(forged, 10_000);
         assert!((ratio / cost - 1.0).abs() < 0.15, "{forged} forged: {ratio}");
     }
+    let ratio = honest_per_forger(10, 10);
+    assert!(ratio > 1.5, "ten forgeries already raise the charge: {ratio}");
 }
 
 #[test]
