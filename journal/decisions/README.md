@@ -101,6 +101,7 @@
 - [Offers: three hops in place of four](offers.md)
 - [Why `old-ledger` fails on a starved machine](old-ledger-when-starved.md)
 - [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
+- [A team's shards follow the leader of its first](one-leader-for-a-team.md)
 - [Six nodes on one machine](one-machine.md)
 - [One way to commit: with witnesses](one-way.md)
 - [Data of format 25 is opened as format 26](opening-format-25.md)
@@ -158,6 +159,7 @@
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [The syncs between a leader's death and a claim's end](syncs-after-a-death.md)
+- [Requests go through teams' leaders, on one beat](team-routing.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
 - [A node's threads](threads.md)

@@ -2,7 +2,7 @@
 
 - **Decision:** A validator writes a turn's requests for all shards into one batch, and a call's number says where its record is.
 - **Status:** In use. Quiet Claims, by which a shard tells the validator of a grant only when that is needed, are built and tested but **not in use**: they change the protocol, and gained nothing on real nodes.
-  Their commit is "Tell a validator of a grant only when it needs to know". The two are the first of [six stages](#the-stages-that-remain) toward a batch that stays whole from the socket to apply.
+  They are in f4991390 and 8039c9be. The two are the first of [six stages](#the-stages-that-remain) toward a batch that stays whole from the socket to apply.
 - **Key figure:** With 63 lanes on one core, a payment takes 12% less after the first change, and 3% less again after the second. On nine real nodes, the two together gained nothing beyond the noise.
 - **What lost:** On paper: a timer for `CommitOffer` in the validator, and a validator that asks again for a grant. In the simulator: withholding replies by a timer alone.
 

@@ -19,7 +19,7 @@ pub enum FoundPayment {
     NotFound,
     /// Final: it was not accepted, and never will be.
     Expired,
-    /// See [`PaymentState::MaybeLost`](crate::PaymentState::MaybeLost).
+    /// See [`PaymentState::MaybeLost`].
     MaybeLost { for_good: bool },
 }
 
