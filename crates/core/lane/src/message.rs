@@ -189,7 +189,7 @@ impl LaneMessage {
                 let (mut parts, mut open) = (Vec::new(), BTreeMap::<_, RequestWriter>::new());
                 for ShardRequest { call, client, waiting, op } in requests.iter() {
                     let traffic = traffic_of(&op).unwrap_or(other);
-                    let part = open.entry(traffic).or_insert_with(|| RequestWriter::reusing(None));
+                    let part = open.entry(traffic).or_default();
                     part.push(call, client, &waiting, &op);
                     if part.size_bytes() >= PART_BYTES {
                         parts.extend(open.remove_entry(&traffic));

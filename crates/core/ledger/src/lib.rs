@@ -27,7 +27,7 @@ pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, 
 pub use protocol::{
     Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting, Write,
 };
-pub use requests::{RequestView, RequestViews, RequestWriter, Requests};
+pub use requests::{RequestCopier, RequestView, RequestViews, RequestWriter, Requests};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{

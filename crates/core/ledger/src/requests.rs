@@ -1,12 +1,12 @@
 //! A batch of requests to one shard, as the bytes that travel.
 //!
-//! A validator writes each request once. The same bytes are the message, and the validator's own record for sending it again. The
+//! A validator encodes each request once. Those bytes are its own record for sending it again, and are copied into the message. The
 //! requests of an ordinary payment have fixed layouts, and are read in place. All others are in borsh.
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tollgate_coins::prefetch_at;
 use tollgate_payment::{Amount, Checksum, CoinId, Input, Payment, PaymentId, PublicKey};
 use tollgate_probe::{Bug, planted};
@@ -22,9 +22,10 @@ const IS_OFFERED: u8 = 4;
 /// Since format 27. The request is a Commit, and ends with its payment's checksum (4 bytes).
 const HAS_CHECKSUM: u8 = 8;
 
-/// A validator writes to many batches in turn, which the processor cannot foresee. So each fetches this far ahead of its end.
+/// A writer's memory has left the cache since its last use, so it is fetched this far ahead of the end.
 const WRITE_AHEAD_BYTES: usize = 512;
-const LARGEST_REUSED_BYTES: usize = 64 << 10;
+/// A copier takes memory in blocks of at least this size.
+const BLOCK_BYTES: usize = 64 << 10;
 
 // The kinds up to `COMMIT_OFFER` go on with a payment's ID and a ticket.
 const CLAIM: u8 = 0;
@@ -42,6 +43,13 @@ pub struct Requests(Bytes);
 #[derive(Default)]
 pub struct RequestWriter(Vec<u8>);
 
+/// Makes batches of requests that were written elsewhere. They share a block of memory, which is reused once all have been dropped.
+#[derive(Default)]
+pub struct RequestCopier {
+    block: BytesMut,
+    block_bytes: usize,
+}
+
 /// One request, not yet decoded.
 #[derive(Clone, Copy)]
 pub struct RequestView<'a> {
@@ -49,17 +57,13 @@ pub struct RequestView<'a> {
     body: &'a [u8],
 }
 
-/// The requests from some offset in a batch on.
+/// The requests of a batch.
 #[derive(Clone)]
 pub struct RequestViews<'a>(&'a [u8]);
 
 impl Requests {
     pub fn size_bytes(&self) -> usize {
         self.0.len()
-    }
-
-    pub fn is_worth_reusing(&self) -> bool {
-        self.0.len() <= LARGEST_REUSED_BYTES
     }
 
     #[inline]
@@ -98,15 +102,39 @@ impl fmt::Debug for Requests {
     }
 }
 
+impl RequestCopier {
+    #[inline]
+    pub fn push(&mut self, RequestView { header, body }: RequestView) {
+        if self.block.capacity() < self.block.len() + HEADER_BYTES + body.len() {
+            self.block.reserve(BLOCK_BYTES.max(HEADER_BYTES + body.len()));
+            self.block_bytes = self.block.capacity();
+        }
+        self.block.extend_from_slice(header);
+        self.block.extend_from_slice(body);
+    }
+
+    /// Of the requests since the last [`Self::take`].
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.block.len()
+    }
+
+    #[inline]
+    pub fn take(&mut self) -> Requests {
+        Requests(self.block.split().freeze())
+    }
+
+    /// Lets go of a block that a burst has made larger than this. Every request must have been taken.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        if self.block_bytes > bytes {
+            *self = Self::default();
+        }
+    }
+}
+
 impl RequestWriter {
-    /// Takes over the memory of an old batch, unless something else still reads it.
-    pub fn reusing(old: Option<Requests>) -> Self {
-        let old =
-            old.and_then(|it| it.0.try_into_mut().ok()).filter(|it| it.capacity() <= LARGEST_REUSED_BYTES);
-        let mut bytes = old.map_or_else(|| Vec::with_capacity(2 * WRITE_AHEAD_BYTES), Vec::from);
-        bytes.clear();
-        prefetch_at(bytes.as_ptr().addr(), WRITE_AHEAD_BYTES);
-        Self(bytes)
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 
     /// It is also the offset of the next request.
@@ -115,8 +143,10 @@ impl RequestWriter {
         self.0.len()
     }
 
-    pub fn views(&self) -> RequestViews<'_> {
-        RequestViews(&self.0)
+    /// `offset` must be where a request begins.
+    #[inline]
+    pub fn view_at(&self, offset: usize) -> RequestView<'_> {
+        RequestViews(&self.0[offset..]).next().expect("a request was written there")
     }
 
     pub fn finish(self) -> Requests {
@@ -218,14 +248,6 @@ impl RequestWriter {
     #[inline(always)]
     fn put<const N: usize>(&mut self, bytes: &[u8; N]) {
         self.0.extend_from_slice(bytes);
-    }
-}
-
-impl RequestViews<'_> {
-    /// `offset` must be where a request begins.
-    #[inline]
-    pub fn from_offset(self, offset: usize) -> Self {
-        Self(&self.0[offset..])
     }
 }
 

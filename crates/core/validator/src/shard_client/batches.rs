@@ -1,15 +1,19 @@
-//! The batches of requests: those that wait to be sent, and those that still have calls in them.
+//! The batches of requests: the one that is being written, and those that may still have calls in them.
 //!
-//! A batch is what one turn has for one shard. It keeps the bytes that were sent, the time and the destination for all its calls. So
-//! a call needs no copy of its request and no timer, and a tick looks at each batch once.
+//! A batch is what one turn has for all shards, in the order in which it was asked. It keeps the bytes and the time for all its calls,
+//! so a call needs no copy of its request and no timer. Only when it is sent is it sorted into a message for each shard. A large cluster
+//! has one or two requests in such a message, and memory of each message's own would seldom be in the cache.
 
-use std::mem;
+use std::collections::VecDeque;
 
-use slab::Slab;
-use tollgate_ledger::{Op, RequestView, RequestViews, RequestWriter, Requests, Waiting};
+use tollgate_ledger::{Op, RequestCopier, RequestView, RequestWriter, Requests, Waiting};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap};
 
-use super::{FULL_MESSAGE_BYTES, shrink_after_burst};
+use super::FULL_MESSAGE_BYTES;
+
+/// So many buffers are kept for later batches, unless a burst has made them larger than this.
+const MOST_SPARES: usize = 16;
+const LARGEST_SPARE_BYTES: usize = 1 << 20;
 
 /// A shard's leader, and the shard.
 pub(super) type Destination = (NodeId, GroupId);
@@ -18,60 +22,45 @@ pub(super) type Destination = (NodeId, GroupId);
 pub(super) struct Batches {
     /// One for each of the map's routes, in the same order. In a large cluster the route itself is seldom in cache.
     shards: Vec<ShardOutlet>,
-    batches: Slab<Batch>,
-    /// The batches that wait to be sent, oldest first, each with the position of its shard.
-    unsent: Vec<(usize, u32)>,
-    /// Batches that are over, kept for their memory. The last is the likeliest to be in cache.
-    spent: Vec<Requests>,
+    open: Batch,
+    /// The requests of the open batch that wait to be sent: the position of each one's shard, and its offset.
+    unsent: Vec<(u32, u32)>,
+    /// Oldest first.
+    sent: VecDeque<Batch>,
+    /// The number of the oldest. It wraps.
+    first: u32,
+    /// The last is the likeliest to be in cache.
+    spares: Vec<RequestWriter>,
+    messages: RequestCopier,
 }
 
 struct ShardOutlet {
     group: GroupId,
     leader: Option<NodeId>,
-    /// The batch that takes the next request.
-    open: Option<u32>,
 }
 
+#[derive(Default)]
 struct Batch {
-    contents: Contents,
-    to: Destination,
+    requests: RequestWriter,
     /// When its first call was made.
-    sent: Now,
-    /// How many [spots](Spot) in it are held.
-    held: u32,
-    /// How many of those are owed a reply.
-    owed: u32,
+    began: Option<Now>,
 }
 
-enum Contents {
-    Unsent(RequestWriter),
-    Sent(Requests),
-}
-
-/// Where a request lies. It is valid until its batch is sent, and then for as long as it is [held](Batches::hold).
+/// Where a request lies. It is valid until [`Batches::drop_before`] is given a later one.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Spot {
     batch: u32,
     offset: u32,
 }
 
-impl Batch {
-    fn views(&self) -> RequestViews<'_> {
-        match &self.contents {
-            Contents::Unsent(writer) => writer.views(),
-            Contents::Sent(requests) => requests.views(),
-        }
-    }
-}
-
 impl Batches {
     /// Call it whenever the map has changed. Requests stay with the shard that they were for.
     pub fn follow(&mut self, map: &RangeMap) {
-        let outlet = |group, leader| ShardOutlet { group, leader, open: None };
-        self.shards = map.routes().iter().map(|route| outlet(route.group, route.serving_node())).collect();
-        for (position, key) in &mut self.unsent {
-            *position = map.position(self.batches[*key as usize].to.1.first());
+        for (position, _) in &mut self.unsent {
+            *position = map.position(self.shards[*position as usize].group.first()) as u32;
         }
+        let outlet = |group, leader| ShardOutlet { group, leader };
+        self.shards = map.routes().iter().map(|route| outlet(route.group, route.serving_node())).collect();
     }
 
     /// `None` if the shard at this position of the map has no leader.
@@ -82,6 +71,7 @@ impl Batches {
     }
 
     /// Drops the request if its shard has no leader.
+    #[inline]
     pub fn push(
         &mut self,
         position: usize,
@@ -89,99 +79,94 @@ impl Batches {
         client: ClientId,
         waiting: &Waiting,
         op: &Op,
-    ) -> Option<Spot> {
-        let (to, shard) = (self.destination(position)?, &mut self.shards[position]);
-        let batch = *shard.open.get_or_insert_with(|| {
-            let contents = Contents::Unsent(RequestWriter::reusing(self.spent.pop()));
-            let key = self.batches.insert(Batch { contents, to, sent: Now::MAX, held: 0, owed: 0 }) as u32;
-            self.unsent.push((position, key));
-            key
-        });
-        let Contents::Unsent(writer) = &mut self.batches[batch as usize].contents else {
-            unreachable!("sending closes a batch")
-        };
-        let offset = writer.size_bytes() as u32;
-        writer.push(call, client, waiting, op);
-        if writer.size_bytes() >= FULL_MESSAGE_BYTES {
-            shard.open = None;
-        }
-        Some(Spot { batch, offset })
+    ) -> Option<(Spot, Destination)> {
+        let to = self.destination(position)?;
+        let offset = self.open.requests.size_bytes().try_into().expect("admission bounds a turn's bytes");
+        self.open.requests.push(call, client, waiting, op);
+        self.unsent.push((position as u32, offset));
+        Some((Spot { batch: self.first.wrapping_add(self.sent.len() as u32), offset }, to))
+    }
+
+    /// Notes that the request which was just pushed is a call that stays in the batch.
+    #[inline]
+    pub fn note_call(&mut self, now: Now) {
+        self.open.began.get_or_insert(now);
     }
 
     #[inline]
-    pub fn hold(&mut self, now: Now, spot: Spot, is_owed: bool) {
-        let batch = &mut self.batches[spot.batch as usize];
-        (batch.sent, batch.held, batch.owed) =
-            (batch.sent.min(now), batch.held + 1, batch.owed + u32::from(is_owed));
-    }
-
-    /// Undoes [`Self::hold`], and returns when the request was sent.
-    #[inline]
-    pub fn let_go(&mut self, spot: Spot, was_owed: bool) -> Now {
-        let batch = &mut self.batches[spot.batch as usize];
-        let sent = batch.sent;
-        (batch.held, batch.owed) = (batch.held - 1, batch.owed - u32::from(was_owed));
-        if let (0, Contents::Sent(requests)) = (batch.held, &mut batch.contents) {
-            self.spent.push(mem::take(requests));
-            self.batches.remove(spot.batch as usize);
-        }
-        sent
+    fn batch(&self, spot: Spot) -> &Batch {
+        let place = spot.batch.wrapping_sub(self.first) as usize;
+        assert!(place <= self.sent.len(), "a batch outlives its calls");
+        self.sent.get(place).unwrap_or(&self.open)
     }
 
     pub fn request(&self, spot: Spot) -> RequestView<'_> {
-        let views = self.batches[spot.batch as usize].views();
-        views.from_offset(spot.offset as usize).next().expect("a request was written there")
+        self.batch(spot).requests.view_at(spot.offset as usize)
     }
 
     #[inline]
-    pub fn sent(&self, spot: Spot) -> (Now, Destination) {
-        let batch = &self.batches[spot.batch as usize];
-        (batch.sent, batch.to)
+    pub fn sent(&self, spot: Spot) -> Now {
+        self.batch(spot).began.expect("the call was noted")
     }
 
-    /// The shard of each batch that is owed replies, with their number.
-    pub fn owed(&self) -> impl Iterator<Item = (GroupId, usize)> {
-        self.batches.iter().filter(|(_, it)| it.owed > 0).map(|(_, it)| (it.to.1, it.owed as usize))
-    }
-
-    /// The numbers of all requests in the batches that were sent by this time and still have calls.
-    pub fn calls_sent_by(&self, time: Now) -> Vec<u64> {
-        let batches = self.batches.iter().filter(|(_, it)| it.held > 0 && it.sent <= time);
-        batches.flat_map(|(_, batch)| batch.views()).map(|request| request.call()).collect()
+    /// Drops the batches that were sent before the one with this request, or else all that were sent.
+    pub fn drop_before(&mut self, oldest: Option<Spot>) {
+        let count = oldest.map_or(self.sent.len(), |it| it.batch.wrapping_sub(self.first) as usize);
+        self.first = self.first.wrapping_add(count as u32);
+        for Batch { mut requests, .. } in self.sent.drain(..count) {
+            if self.spares.len() < MOST_SPARES && requests.size_bytes() <= LARGEST_SPARE_BYTES {
+                requests.clear();
+                self.spares.push(requests);
+            }
+        }
     }
 
     #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
+        self.sent.is_empty() && self.open.requests.size_bytes() == 0
     }
 
+    /// Frees the memory that a burst has left behind.
     pub fn shrink(&mut self) {
-        shrink_after_burst(&mut self.batches);
-        self.spent.retain(Requests::is_worth_reusing);
-        self.spent.drain(..self.spent.len().saturating_sub(2 * self.shards.len()));
+        self.unsent.shrink_to(LARGEST_SPARE_BYTES / size_of::<(u32, u32)>());
+        self.messages.shrink_to(LARGEST_SPARE_BYTES);
     }
 
-    /// Takes the batches of the shards that are led by `leader`, or else all, in ID order. Each comes with its shard and
-    /// that shard's leader.
+    /// Takes the messages for the shards that are led by `leader`, in ID order. Each comes with its shard and that shard's leader.
+    /// With no `leader` it takes them all, which ends the batch.
     pub fn take(&mut self, leader: Option<NodeId>, mut take: impl FnMut(GroupId, Option<NodeId>, Requests)) {
-        self.unsent.sort_by_key(|&(position, _)| position);
-        self.unsent.retain(|&(position, key)| {
-            let shard = &mut self.shards[position];
-            if leader.is_some() && shard.leader != leader {
-                return true;
+        let Self { shards, open, unsent, messages, .. } = self;
+        let mut staying = 0;
+        if leader.is_some() {
+            for at in 0..unsent.len() {
+                if shards[unsent[at].0 as usize].leader != leader {
+                    unsent.swap(staying, at);
+                    staying += 1;
+                }
             }
-            let batch = &mut self.batches[key as usize];
-            let Contents::Unsent(writer) = &mut batch.contents else { unreachable!("a batch is sent once") };
-            let requests = mem::take(writer).finish();
-            shard.open = None;
-            if batch.held > 0 {
-                batch.contents = Contents::Sent(requests.clone());
-            } else {
-                self.batches.remove(key as usize);
-                self.spent.push(requests.clone());
+        }
+        let leaving = &mut unsent[staying..];
+        leaving.sort_unstable_by_key(|&(position, offset)| u64::from(position) << 32 | u64::from(offset));
+        for requests in leaving.chunk_by(|one, other| one.0 == other.0) {
+            let shard = &shards[requests[0].0 as usize];
+            for (number, &(_, offset)) in (1..).zip(requests) {
+                messages.push(open.requests.view_at(offset as usize));
+                if number == requests.len() || messages.size_bytes() >= FULL_MESSAGE_BYTES {
+                    take(shard.group, shard.leader, messages.take());
+                }
             }
-            take(shard.group, shard.leader, requests);
-            false
-        });
+        }
+        unsent.truncate(staying);
+        if leader.is_some() {
+            return;
+        }
+        if open.began.is_some() {
+            let next = Batch { requests: self.spares.pop().unwrap_or_default(), began: None };
+            self.sent.push_back(std::mem::replace(open, next));
+        } else if open.requests.size_bytes() > LARGEST_SPARE_BYTES {
+            *open = Batch::default();
+        } else {
+            open.requests.clear();
+        }
     }
 }

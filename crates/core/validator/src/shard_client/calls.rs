@@ -4,6 +4,7 @@
 //! slow is **singled out**: it gets its own copy of the request and its own timers, as if it had had them from the start. Only such a
 //! call is ever sent again.
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
@@ -12,7 +13,7 @@ use slab::Slab;
 use tollgate_ledger::{Op, ShardRequest, Waiting, Write, prefetch};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{RESEND_AFTER, SUSPECT_AFTER};
-use tollgate_topology::{Now, Timestamp};
+use tollgate_topology::{GroupId, Now, Timestamp};
 
 use super::batches::{Batches, Destination, Spot};
 use super::shrink_after_burst;
@@ -21,31 +22,25 @@ use super::shrink_after_burst;
 /// randomness. A machine that is reverted or cloned with its memory repeats its counter, and would otherwise take the replies to
 /// requests that it has forgotten for those to its new ones.
 const HASH_BITS: u32 = 44;
+/// The counter tells so many calls apart.
+const MOST_BATCHED: usize = 1 << (u64::BITS - HASH_BITS);
 
 pub(super) struct Calls<T> {
-    open: Slab<OpenCall<T>>,
-    /// Each open call's index in that slab, by its number.
-    places: HashMap<u64, usize, FixedState>,
+    /// The latest calls in the order of their counts, so that a number says where its call is. Those that have left are `None`.
+    batched: VecDeque<Option<BatchedCall<T>>>,
     pub singles: Slab<SingleCall<T>>,
+    /// Each single call's index in that slab, by its number.
+    places: HashMap<u64, usize, FixedState>,
     issued: u64,
     pub entropy: u64,
 }
 
-struct OpenCall<T> {
-    purpose: T,
-    standing: Standing,
-}
-
 #[derive(Clone, Copy)]
-pub(super) enum Standing {
-    InBatch(BatchedCall),
-    /// Its index among the singles.
-    Single(usize),
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct BatchedCall {
+pub(super) struct BatchedCall<T> {
+    pub number: u64,
+    pub purpose: T,
     pub request: Spot,
+    pub to: Destination,
     pub kind: RequestKind,
 }
 
@@ -95,15 +90,13 @@ impl RequestKind {
     }
 }
 
-impl BatchedCall {
-    /// Returns when it was sent, and since when it has been owed a reply.
+impl<T> BatchedCall<T> {
     #[inline]
-    pub fn leave(self, batches: &mut Batches) -> (Now, Option<Now>) {
-        let is_owed_itself = matches!(self.kind, RequestKind::Unlogged | RequestKind::Write);
-        let sent = batches.let_go(self.request, is_owed_itself);
+    pub fn owed_since(&self, batches: &Batches) -> Option<Now> {
         match self.kind {
-            RequestKind::GrantedOffer(completion) => (sent, Some(batches.let_go(completion, true))),
-            _ => (sent, is_owed_itself.then_some(sent)),
+            RequestKind::Offer => None,
+            RequestKind::GrantedOffer(completion) => Some(batches.sent(completion)),
+            RequestKind::Unlogged | RequestKind::Write => Some(batches.sent(self.request)),
         }
     }
 }
@@ -144,7 +137,8 @@ impl<T> SingleCall<T> {
 
 impl<T: Copy> Calls<T> {
     pub fn new() -> Self {
-        Self { open: Slab::new(), places: HashMap::default(), singles: Slab::new(), issued: 0, entropy: 0 }
+        let (batched, singles, places) = Default::default();
+        Self { batched, singles, places, issued: 0, entropy: 0 }
     }
 
     /// The number that the next call must have.
@@ -152,80 +146,119 @@ impl<T: Copy> Calls<T> {
     pub fn next_number(&self, now: Now, op: &Op) -> u64 {
         let hash = FixedState::default().hash_one((self.entropy, now, op));
         let hash = if planted(Bug::CountCalls) { 0 } else { hash % (1 << HASH_BITS) };
-        // A call may stay open while the counter goes round.
-        let mut numbers = (self.issued + 1..).map(|count| count << HASH_BITS | hash);
-        numbers.find(|number| !self.places.contains_key(number)).expect("few open calls share a hash")
+        // A single call may stay open while the counter goes round.
+        let mut numbers = (hash..).map(|hash| ((self.issued + 1) << HASH_BITS) | (hash % (1 << HASH_BITS)));
+        numbers.find(|number| !self.places.contains_key(number)).expect("few open calls share a count")
     }
 
     #[inline]
-    pub fn add(&mut self, number: u64, purpose: T, standing: Standing) {
-        self.issued += 1;
-        self.places.insert(number, self.open.insert(OpenCall { purpose, standing }));
+    pub fn add_batched(&mut self, call: BatchedCall<T>, batches: &Batches) {
+        self.issue(Some(call), batches);
     }
 
-    /// The call must be open. A call in a batch must also [leave](BatchedCall::leave) it.
-    #[inline]
-    pub fn remove(&mut self, number: u64) -> T {
-        let place = self.places.remove(&number).expect("the call is open");
-        let OpenCall { purpose, standing } = self.open.remove(place);
-        if let Standing::Single(index) = standing {
-            self.singles.remove(index);
+    pub fn add_single(&mut self, call: SingleCall<T>, batches: &Batches) {
+        self.issue(None, batches);
+        self.places.insert(call.request.call, self.singles.insert(call));
+    }
+
+    #[inline(always)]
+    fn issue(&mut self, call: Option<BatchedCall<T>>, batches: &Batches) {
+        if self.batched.len() == MOST_BATCHED {
+            self.batched.pop_front().flatten().into_iter().for_each(|it| _ = self.make_single(it, batches));
         }
-        purpose
+        self.issued += 1;
+        self.batched.push_back(call);
+    }
+
+    /// Where the call would be in the ring. That is out of bounds if it is older than them all.
+    #[inline]
+    fn slot(&self, number: u64) -> usize {
+        let later_calls = self.issued.wrapping_sub(number >> HASH_BITS) as usize % MOST_BATCHED;
+        self.batched.len().wrapping_sub(later_calls + 1)
+    }
+
+    /// The call, if it is still in its batch.
+    #[inline]
+    pub fn batched(&mut self, number: u64) -> Option<&mut BatchedCall<T>> {
+        self.batched.get_mut(self.slot(number))?.as_mut().filter(|it| it.number == number)
+    }
+
+    #[inline]
+    pub fn take_batched(&mut self, number: u64) -> Option<BatchedCall<T>> {
+        self.batched.get_mut(self.slot(number))?.take_if(|it| it.number == number)
+    }
+
+    pub fn remove_single(&mut self, number: u64) -> T {
+        self.singles.remove(self.places.remove(&number).expect("the call is single")).purpose
     }
 
     #[inline]
     pub fn prefetch(&self, number: u64) {
-        self.places.get(&number).into_iter().for_each(|&place| prefetch(&self.open[place]));
+        self.batched.get(self.slot(number)).into_iter().for_each(prefetch);
     }
 
     #[inline]
     pub fn purpose(&self, number: u64) -> Option<&T> {
-        Some(&self.open[*self.places.get(&number)?].purpose)
-    }
-
-    #[inline]
-    pub fn standing(&mut self, number: u64) -> Option<&mut Standing> {
-        Some(&mut self.open[*self.places.get(&number)?].standing)
+        match self.batched.get(self.slot(number)) {
+            Some(Some(call)) if call.number == number => Some(&call.purpose),
+            _ => Some(&self.singles[*self.places.get(&number)?].purpose),
+        }
     }
 
     /// Each call's purpose, with a prefix of the shard that it is for.
-    pub fn prefixes(&self, batches: &Batches) -> impl Iterator<Item = (&T, u32)> {
-        self.open.iter().map(|(_, call)| match call.standing {
-            Standing::InBatch(batched) => (&call.purpose, batches.sent(batched.request).1.1.first()),
-            Standing::Single(index) => (&call.purpose, self.singles[index].request.op.prefix()),
-        })
+    pub fn prefixes(&self) -> impl Iterator<Item = (&T, u32)> {
+        let batched = self.batched.iter().flatten().map(|call| (&call.purpose, call.to.1.first()));
+        batched.chain(self.singles.iter().map(|(_, call)| (&call.purpose, call.request.op.prefix())))
+    }
+
+    /// The shard of each call in a batch that is owed a reply.
+    pub fn owed_in_batches(&self) -> impl Iterator<Item = GroupId> {
+        self.batched.iter().flatten().filter(|call| call.kind != RequestKind::Offer).map(|call| call.to.1)
+    }
+
+    /// The request of the oldest call that is still in its batch.
+    pub fn oldest_in_batch(&mut self) -> Option<Spot> {
+        while self.batched.pop_front_if(|call| call.is_none()).is_some() {}
+        Some(self.batched.front()?.as_ref()?.request)
     }
 
     /// The call's index among the singles, if it is open.
-    pub fn single_out(&mut self, number: u64, batches: &mut Batches) -> Option<usize> {
-        let call = &mut self.open[*self.places.get(&number)?];
-        let batched = match call.standing {
-            Standing::InBatch(batched) => batched,
-            Standing::Single(index) => return Some(index),
-        };
+    pub fn single_out(&mut self, number: u64, batches: &Batches) -> Option<usize> {
+        match self.take_batched(number) {
+            Some(call) => Some(self.make_single(call, batches)),
+            None => self.places.get(&number).copied(),
+        }
+    }
+
+    pub fn single_out_sent_by(&mut self, time: Now, batches: &Batches) {
+        let is_due =
+            |call: &mut Option<BatchedCall<T>>| call.is_none_or(|it| batches.sent(it.request) <= time);
+        while let Some(call) = self.batched.pop_front_if(is_due) {
+            call.into_iter().for_each(|it| _ = self.make_single(it, batches));
+        }
+    }
+
+    #[cold]
+    fn make_single(&mut self, call: BatchedCall<T>, batches: &Batches) -> usize {
+        let BatchedCall { number, purpose, request, to, kind } = call;
         let decode = |spot| batches.request(spot).decode().expect("it was written here");
-        let (sent, sent_to) = batches.sent(batched.request);
-        let mut single = SingleCall::new(sent, Some(sent_to), call.purpose, decode(batched.request));
-        if let RequestKind::GrantedOffer(completion) = batched.kind {
+        let mut single = SingleCall::new(batches.sent(request), Some(to), purpose, decode(request));
+        if let RequestKind::GrantedOffer(completion) = kind {
             let ShardRequest { op: Op::CommitOffer { after, .. }, waiting, .. } = decode(completion) else {
                 unreachable!("only that completes an Offer")
             };
-            single.note_granted(batches.sent(completion).0, after, waiting);
+            single.note_granted(batches.sent(completion), after, waiting);
         }
-        batched.leave(batches);
         let index = self.singles.insert(single);
-        call.standing = Standing::Single(index);
-        Some(index)
-    }
-
-    pub fn single_out_sent_by(&mut self, time: Now, batches: &mut Batches) {
-        batches.calls_sent_by(time).into_iter().for_each(|number| _ = self.single_out(number, batches));
+        self.places.insert(number, index);
+        index
     }
 
     pub fn shrink(&mut self) {
-        shrink_after_burst(&mut self.open);
-        self.places.shrink_to(2 * self.open.capacity());
+        if self.batched.capacity() > 8 * self.batched.len() + 4096 {
+            self.batched.shrink_to(2 * self.batched.len());
+        }
         shrink_after_burst(&mut self.singles);
+        self.places.shrink_to(2 * self.singles.capacity());
     }
 }

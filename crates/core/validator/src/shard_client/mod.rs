@@ -21,8 +21,8 @@ use tollgate_topology::timeouts::{
 };
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
-use self::batches::{Batches, Spot};
-use self::calls::{BatchedCall, Calls, RequestKind, SingleCall, Standing};
+use self::batches::{Batches, Destination, Spot};
+use self::calls::{BatchedCall, Calls, RequestKind, SingleCall};
 use crate::health::{Limit, PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
@@ -166,26 +166,22 @@ impl<T: Copy> ShardClient<T> {
                 .get(&self.map.route(prefix).group)
                 .is_some_and(|it| it.is_unreachable(now, restraint))
         };
-        self.calls.prefixes(&self.batches).filter(is_stranded).map(|(purpose, _)| purpose)
+        self.calls.prefixes().filter(is_stranded).map(|(purpose, _)| purpose)
     }
 
     /// Returns the call's number.
     pub fn ask(&mut self, now: Now, call: &Call<T>) -> u64 {
         let &Call { purpose, client, ref waiting, ref op } = call;
         let number = self.calls.next_number(now, op);
-        let standing = match self.send(number, client, waiting, op) {
-            Some(request) => {
-                let kind = RequestKind::of(op);
-                self.batches.hold(now, request, kind != RequestKind::Offer);
-                Standing::InBatch(BatchedCall { request, kind })
-            }
-            None => {
-                self.probe(now, op.prefix());
-                let request = ShardRequest { call: number, client, waiting: *waiting, op: op.clone() };
-                Standing::Single(self.calls.singles.insert(SingleCall::new(now, None, purpose, request)))
-            }
-        };
-        self.calls.add(number, purpose, standing);
+        if let Some((request, to)) = self.send(number, client, waiting, op) {
+            self.batches.note_call(now);
+            let call = BatchedCall { number, purpose, request, to, kind: RequestKind::of(op) };
+            self.calls.add_batched(call, &self.batches);
+        } else {
+            self.probe(now, op.prefix());
+            let request = ShardRequest { call: number, client, waiting: *waiting, op: op.clone() };
+            self.calls.add_single(SingleCall::new(now, None, purpose, request), &self.batches);
+        }
         number
     }
 
@@ -200,17 +196,16 @@ impl<T: Copy> ShardClient<T> {
         (payment, ticket, after): (PaymentId, Ticket, Timestamp),
     ) {
         let op = Op::CommitOffer { payment, ticket, after };
-        if let Some(Standing::InBatch(offer)) = self.calls.standing(call)
+        if let Some(offer) = self.calls.batched(call)
             && offer.kind == RequestKind::Offer
-            && now < self.batches.sent(offer.request).0 + OFFER_LIFE
-            && let Some(completion) =
+            && now < self.batches.sent(offer.request) + OFFER_LIFE
+            && let Some((completion, _)) =
                 self.batches.push(self.map.position(op.prefix()), call, client, &waiting, &op)
         {
             offer.kind = RequestKind::GrantedOffer(completion);
-            return self.batches.hold(now, completion, true);
+            return self.batches.note_call(now);
         }
-        let place =
-            self.calls.single_out(call, &mut self.batches).expect("an Offer is open while it is wanted");
+        let place = self.calls.single_out(call, &self.batches).expect("an Offer is open while it is wanted");
         let offer = &mut self.calls.singles[place];
         offer.note_granted(now, after, waiting);
         if now >= offer.sent + OFFER_LIFE && !offer.parked {
@@ -227,7 +222,7 @@ impl<T: Copy> ShardClient<T> {
 
     fn resend(&mut self, now: Now, place: usize) {
         let ShardRequest { call, client, waiting, op } = self.calls.singles[place].request.clone();
-        let sent_to = self.send(call, client, &waiting, &op).map(|spot| self.batches.sent(spot).1);
+        let sent_to = self.send(call, client, &waiting, &op).map(|(_, to)| to);
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
@@ -235,7 +230,13 @@ impl<T: Copy> ShardClient<T> {
     }
 
     #[inline]
-    fn send(&mut self, call: u64, client: ClientId, waiting: &Waiting, op: &Op) -> Option<Spot> {
+    fn send(
+        &mut self,
+        call: u64,
+        client: ClientId,
+        waiting: &Waiting,
+        op: &Op,
+    ) -> Option<(Spot, Destination)> {
         self.batches.push(self.map.position(op.prefix()), call, client, waiting, op)
     }
 
@@ -253,7 +254,7 @@ impl<T: Copy> ShardClient<T> {
 
     /// What the call asked for, if it is open. This is too slow for every call.
     pub fn op(&mut self, call: u64) -> Option<Op> {
-        let place = self.calls.single_out(call, &mut self.batches)?;
+        let place = self.calls.single_out(call, &self.batches)?;
         Some(self.calls.singles[place].request.op.clone())
     }
 
@@ -261,14 +262,12 @@ impl<T: Copy> ShardClient<T> {
     #[inline]
     pub fn take_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<T> {
         let is_last = !reply.is_parked() && !matches!(reply, ShardReply::NoOffer | ShardReply::Elsewhere);
-        match *self.calls.standing(call)? {
-            Standing::InBatch(batched) if is_last => {
-                let (sent, owed_since) = batched.leave(&mut self.batches);
-                self.count_reply(now, reply, batched.kind, Some(sent), owed_since);
-                Some(self.calls.remove(call))
-            }
-            _ => self.take_single_reply(now, call, reply),
-        }
+        let Some(batched) = is_last.then(|| self.calls.take_batched(call)).flatten() else {
+            return self.take_single_reply(now, call, reply);
+        };
+        let (sent, owed_since) = (self.batches.sent(batched.request), batched.owed_since(&self.batches));
+        self.count_reply(now, reply, batched.kind, Some(sent), owed_since);
+        Some(batched.purpose)
     }
 
     /// `sent` is `None` if the reply may be to any of several copies.
@@ -293,7 +292,7 @@ impl<T: Copy> ShardClient<T> {
     }
 
     fn take_single_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<T> {
-        let place = self.calls.single_out(call, &mut self.batches)?;
+        let place = self.calls.single_out(call, &self.batches)?;
         let outstanding = &mut self.calls.singles[place];
         if *reply == ShardReply::NoOffer && !planted(Bug::TrustDrop) {
             self.resend(now, place);
@@ -325,7 +324,7 @@ impl<T: Copy> ShardClient<T> {
                 (!copied || is_scout).then_some(sent),
                 owed_since.filter(|_| !parked),
             );
-            return Some(self.calls.remove(call));
+            return Some(self.calls.remove_single(call));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
         if self.batches.destination(self.map.position(prefix)) == Some(denied) {
@@ -385,7 +384,7 @@ impl<T: Copy> ShardClient<T> {
         {
             reached("validator: took a detour");
             self.news = true;
-            self.calls.single_out_sent_by(Now::MAX, &mut self.batches);
+            self.calls.single_out_sent_by(Now::MAX, &self.batches);
             let stuck = self
                 .calls
                 .singles
@@ -426,12 +425,12 @@ impl<T: Copy> ShardClient<T> {
             return;
         }
         if let Some(time) = if has_news { Some(Now::MAX) } else { now.checked_sub(BATCH_LIFE) } {
-            self.calls.single_out_sent_by(time, &mut self.batches);
+            self.calls.single_out_sent_by(time, &self.batches);
         }
         let (mut due, mut parked, mut latest_losses) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut owed = vec![None; self.map.routes().len()];
-        for (group, calls) in self.batches.owed() {
-            *owed[self.map.position(group.first())].get_or_insert(0) += calls;
+        for group in self.calls.owed_in_batches() {
+            *owed[self.map.position(group.first())].get_or_insert(0) += 1;
         }
         for (place, call) in &self.calls.singles {
             let position = self.map.position(call.request.op.prefix());
@@ -512,7 +511,7 @@ impl<T: Copy> ShardClient<T> {
             (call.owed_since, call.resend_at) = (None, until);
         } else {
             let number = call.request.call;
-            self.calls.remove(number);
+            self.calls.remove_single(number);
         }
     }
 
@@ -545,6 +544,7 @@ impl<T: Copy> ShardClient<T> {
 
     /// Sends the probes, and the requests for the shards that `leader` leads, or else for all shards.
     pub fn dispatch(&mut self, leader: Option<NodeId>, mut send: impl FnMut(NodeId, Dispatch)) {
+        self.batches.drop_before(self.calls.oldest_in_batch());
         self.batches.take(leader, |group, leader, requests| {
             let detour = self.healths.get(&group).and_then(ShardHealth::detour);
             let Some(to) = detour.or(leader) else { return };

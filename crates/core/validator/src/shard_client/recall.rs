@@ -44,17 +44,17 @@ impl<T: Copy> ShardClient<T> {
 
     /// Ends a status query that a member has answered. That says nothing of the health of the shard's leader.
     pub fn take_recalled(&mut self, now: Now, member: NodeId, call: u64) -> Option<T> {
-        let place = self.calls.single_out(call, &mut self.batches)?;
+        let place = self.calls.single_out(call, &self.batches)?;
         let payment = self.calls.singles[place].status_of()?;
         if let Some(health) = self.healths.get_mut(&self.map.route(payment.prefix()).group) {
             health.hear_member(now, member);
         }
-        Some(self.calls.remove(call))
+        Some(self.calls.remove_single(call))
     }
 
     /// Records that a member cannot tell a status. Returns the shard and the query if no member that is heard can.
     pub fn take_denial(&mut self, now: Now, member: NodeId, call: u64) -> Option<(GroupId, T)> {
-        let place = self.calls.single_out(call, &mut self.batches)?;
+        let place = self.calls.single_out(call, &self.batches)?;
         let call = &mut self.calls.singles[place];
         let route = self.map.route(call.status_of()?.prefix());
         let health = self.healths.get_mut(&route.group)?;

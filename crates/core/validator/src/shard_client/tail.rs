@@ -25,7 +25,9 @@ impl<T: Copy> ShardClient<T> {
                 *write = Some((since, call.request.call, place)).max(*write);
             }
         }
-        self.batches.owed().filter(|&(_, calls)| calls > 0).for_each(|(group, _)| _ = tails.remove(&group));
+        if !tails.is_empty() {
+            self.calls.owed_in_batches().for_each(|group| _ = tails.remove(&group));
+        }
         for (group, (latest, write)) in tails {
             let Some((.., place)) = write else { continue };
             let losses = self.calls.singles[place].losses;

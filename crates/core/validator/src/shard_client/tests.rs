@@ -392,7 +392,7 @@ fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
             });
         }
         if singles_out {
-            client.calls.single_out_sent_by(Now::MAX, &mut client.batches);
+            client.calls.single_out_sent_by(Now::MAX, &client.batches);
         }
         client.review(now, step % 2 == 0, |()| true);
         open.retain(|&(number, _)| client.purpose(number).is_some());
@@ -407,6 +407,7 @@ fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
     open.iter()
         .chain(&offers)
         .for_each(|&(number, _)| _ = client.take_reply(now, number, &ShardReply::Accepted));
+    dispatch(&mut client);
     assert!(client.batches.is_empty() && client.calls.singles.is_empty());
     lines
 }
@@ -416,5 +417,16 @@ fn a_call_fares_the_same_in_a_batch_as_singled_out() {
     for seed in (0..150).step_by(10) {
         let (batched, single) = (transcript(seed, false), transcript(seed, true));
         assert_eq!(batched.iter().zip(&single).find(|(a, b)| a != b), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn calls_are_told_apart_though_more_are_open_than_the_counter_has_values() {
+    let (mut shard_client, _) = to_one_shard();
+    let status = call(Op::Read(Read::Status(PaymentId([0; 32]))));
+    let numbers = Vec::from_iter((0..(1 << 20) + 100).map(|_| shard_client.ask(Now::ZERO, &status)));
+    for number in numbers {
+        let replies = [0, 1].map(|_| shard_client.take_reply(Now::ZERO, number, &ShardReply::NotFound));
+        assert_eq!(replies, [Some(()), None]);
     }
 }
