@@ -157,23 +157,24 @@ impl<T: Copy> Calls<T> {
         numbers.find(|number| !self.places.contains_key(number)).expect("few open calls share a count")
     }
 
+    /// Singles out the call whose count is about to be used again, if there is one. Call it before [`Self::next_number`].
     #[inline]
-    pub fn add_batched(&mut self, call: BatchedCall<T>, batches: &Batches) {
-        self.issue(Some(call), batches);
-    }
-
-    pub fn add_single(&mut self, call: SingleCall<T>, batches: &Batches) {
-        self.issue(None, batches);
-        self.places.insert(call.request.call, self.singles.insert(call));
-    }
-
-    #[inline(always)]
-    fn issue(&mut self, call: Option<BatchedCall<T>>, batches: &Batches) {
+    pub fn make_room(&mut self, batches: &Batches) {
         if self.batched.len() == MOST_BATCHED {
             self.batched.pop_front().flatten().into_iter().for_each(|it| _ = self.make_single(it, batches));
         }
+    }
+
+    #[inline]
+    pub fn add_batched(&mut self, call: BatchedCall<T>) {
         self.issued += 1;
-        self.batched.push_back(call);
+        self.batched.push_back(Some(call));
+    }
+
+    pub fn add_single(&mut self, call: SingleCall<T>) {
+        self.issued += 1;
+        self.batched.push_back(None);
+        self.places.insert(call.request.call, self.singles.insert(call));
     }
 
     /// Where the call would be in the ring. That is out of bounds if it is older than them all.

@@ -175,6 +175,7 @@ impl<T: Copy> ShardClient<T> {
     /// Returns the call's number.
     pub fn ask(&mut self, now: Now, call: &Call<T>) -> u64 {
         let &Call { purpose, client, ref waiting, ref op } = call;
+        self.calls.make_room(&self.batches);
         let number = self.calls.next_number(now, op);
         if let Some((request, to)) = self.send(number, client, waiting, op) {
             self.batches.note_call(now);
@@ -183,11 +184,11 @@ impl<T: Copy> ShardClient<T> {
                 kind => kind,
             };
             let call = BatchedCall { number, purpose, request, to, kind };
-            self.calls.add_batched(call, &self.batches);
+            self.calls.add_batched(call);
         } else {
             self.probe(now, op.prefix());
             let request = ShardRequest { call: number, client, waiting: *waiting, op: op.clone() };
-            self.calls.add_single(SingleCall::new(now, None, purpose, request), &self.batches);
+            self.calls.add_single(SingleCall::new(now, None, purpose, request));
         }
         number
     }
