@@ -26,12 +26,12 @@ struct Args {
     /// Draw hostile clients, amid many moves, splits and horizons, and only faults that lose no data.
     #[arg(long, conflicts_with_all = ["attack", "twins"])]
     hostile: bool,
-    /// Draw random faults in a cluster that has not yet raised its format from the one before this build's.
-    #[arg(long, conflicts_with_all = ["attack", "twins", "hostile"])]
-    old_format: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
+    /// Draw random faults in a cluster that has not yet raised its format from the one before this build's.
+    #[arg(long, conflicts_with_all = ["attack", "twins", "hostile"])]
+    old_format: bool,
     /// Start no more seeds once this many have failed.
     #[arg(long, value_name = "VIOLATIONS", default_value_t = 100)]
     stop_after: usize,
@@ -74,9 +74,9 @@ fn main() -> anyhow::Result<ExitCode> {
 
     let scenario = match Scenario::attacks().find(|it| args.attack.as_deref() == Some(it.0.get_name())) {
         Some((_, attack)) => attack,
+        None if args.old_format => Scenario::StormInFormat(tollgate_topology::FORMAT - 1),
         None if args.twins => Scenario::Twins,
         None if args.hostile => Scenario::Hostile,
-        None if args.old_format => Scenario::StormInFormat(tollgate_topology::FORMAT - 1),
         None => Scenario::Storm,
     };
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
