@@ -2,7 +2,7 @@
 
 - **Decision:** A first attempt sends its Commit to the home along with its Claims, and the inputs' shards grant to the home directly. A short
   `CommitOffer` from the validator is the fallback.
-- **Status:** In use since ca15220.
+- **Status:** In use since ca15220. Since format 27 the validator is normally [told of no grant](whole-batches.md), and so sends no `CommitOffer`.
 - **Key figure:** In the simulator, 97% of 12,000 Offers on a sound network were committed by their grants, and no payment was sent twice.
 - **What lost:** Dropping a grant that comes before its Offer; sending the whole Commit again as the fallback; offering the links of a chain.
 
@@ -89,22 +89,27 @@ sequenceDiagram
     V->>S: Claim(coin, payment, ticket)
     Note over S: logs the claim
     S->>H: Grant(payment, ticket, coin, watermark)
-    S-->>V: granted
     Note over H: has every grant, and logs the Commit
-    V-)H: CommitOffer(payment's ID, ticket), in case a grant was lost
-    H-->>V: accepted
+    alt all goes well
+        H-->>V: accepted
+        V-)S: Settle(coin)
+    else the claim is still there after 60 to 110 ms
+        S-->>V: granted
+        V-)H: CommitOffer(payment's ID, ticket), in case a grant was lost
+        H-->>V: accepted
+    end
 ```
 
 1. **A grant is sent only when its Claim has been applied.** The home needs one for each input that the Offer names as claimed, under the
    Offer's own ticket. It never goes by a count, or by its own range. The Commit is then screened and applied like any other.
 2. **Until then the Offer reserves nothing.** It lies in the leader's memory ([`offers.rs`](../../crates/core/ledger/src/offers.rs)) for at most
    a second, and so does a grant that overtakes it. When 12 MiB are in use, the entries of the clients that use the most are dropped.
-3. **A loss costs hops, and no timeout.** When the validator has all the grants itself, it sends a short `CommitOffer`. That stands in for a
+3. **A loss costs hops, and at most the time for which a reply is [withheld](whole-batches.md#in-detail-quiet-writes).** When the validator has all the grants itself, it sends a short `CommitOffer`. That stands in for a
    lost grant. If the home lacks the Offer, it says so, and only then is the payment sent a second time.
 4. **An offered Commit may land at any time,** as rule 4 of the claim protocol assumes. A validator that is refused one input aborts before it releases
    the others, unless the refusal names another spender. If it has heard no grant it has nothing to release, so a storm's losers need no Abort.
-5. **A late grant is resolved, and never released.** That grant may have committed the payment. The home's `accepted` can overtake a grant with
-   no fault at all, and then settles every input that was asked for.
+5. **A late grant is resolved, and never released.** That grant may have committed the payment. The home's `accepted` normally comes before any grant,
+   and then settles every input that was asked for.
 
 Three kinds of attempt make no Offer: a later ticket, one with more than 16 claims, and a link of a chain whose parent is still claiming at the same
 validator. A chain's Commits are sent in order, so that its one shard judges each of them once. `tollgate_shard_offers_total` counts how Offers
