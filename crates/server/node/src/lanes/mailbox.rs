@@ -163,7 +163,7 @@ impl Mailbox {
         inputs.extend(
             mail.inputs.extract_if(.., |input| input.is_replication()).chain(mail.unhurried.drain(..)),
         );
-        (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
+        (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty() && !(mail.is_on_timetable && *REM == 0));
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
@@ -209,3 +209,4 @@ mod tests {
         assert_eq!(mailbox.turn_wanted(Instant::now(), bell), Some(Turn::Round));
     }
 }
+static REM: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("REM").map_or(1, |it| it.parse().unwrap()));
