@@ -7,3 +7,4 @@ mod links;
 mod port;
 mod proxy;
 mod relays;
+mod teams;
