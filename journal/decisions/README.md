@@ -99,6 +99,7 @@
 - [Offers: three hops in place of four](offers.md)
 - [Why `old-ledger` fails on a starved machine](old-ledger-when-starved.md)
 - [Copies of a wallet do a thing once, by spending one coin](once-in-the-wallet.md)
+- [A team's shards follow the leader of its first](one-leader-for-a-team.md)
 - [Six nodes on one machine](one-machine.md)
 - [One way to commit: with witnesses](one-way.md)
 - [Forming, watching and changing witnesses](operating-witnesses.md)

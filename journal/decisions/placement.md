@@ -108,7 +108,7 @@ The directory only starts splits, moves and repairs, with orders that become voi
 It has one history, so a node takes any view with a higher version, from the directory or from a peer.
 
 The planner groups nodes into **teams** of one node from each zone, and gives whole shards to teams, so that each node replicates with
-few others. It gives each team an equal weight of shards, and then evens out leaders over nodes and lanes. A shard's weight is the
+few others. It gives each team an equal weight of shards, and then evens out leaders over nodes and lanes, unless [each team has one leader](one-leader-for-a-team.md). A shard's weight is the
 width of its range, corrected by load that has lasted for about a minute. In a cluster of 16 or more, a node or two that form no whole
 team stay empty, as spares. No shard is split while one of its nodes has 2,048 replicas.
 

@@ -132,4 +132,6 @@ Two rules bound the handovers (`multiraft/src/replica/slow_leader.rs`), which `t
 2. If every voter was slow as the leader and quick as a follower, the cause is the shard's own load. The shard then stays where it is, unless that node
    becomes clearly slower still.
 
+The leader of a whole team [notices and decides sooner](one-leader-for-a-team.md#in-detail).
+
 The directory, and a shard that is being moved, lose some progress with their leader. They change it only for a difference of 50 ms.
