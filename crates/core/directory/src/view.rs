@@ -155,7 +155,7 @@ impl View {
             matches!(node.lifecycle, NodeLifecycle::Active | NodeLifecycle::GivenUp)
                 && node.profile.role.hosts_shards()
         };
-        (replication, lanes) == (3, 1)
+        *TEAMS == 1 && (replication, lanes) == (3, 1)
             && self.format.uses(TEAM_LEADERS_FORMAT)
             && self.nodes.iter().filter(counts).count() >= 3 * FEWEST_TEAMS_WITH_LEADERS
     }
@@ -227,3 +227,4 @@ impl View {
         }
     }
 }
+static TEAMS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TEAMS").map_or(1, |it| it.parse().unwrap()));

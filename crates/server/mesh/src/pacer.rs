@@ -18,7 +18,7 @@ use std::{
 
 use tollgate_topology::{NodeId, Now, Teams};
 
-use crate::timetable::{BEAT, Stop, Timetable};
+use crate::timetable::{beat, Stop, Timetable};
 
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to relays.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
@@ -186,7 +186,7 @@ impl Pacer {
             *due = self.seat.stops().map(|stop| timetable.next(stop, now));
             let [first, second] = *due;
             self.paid = first.min(second);
-            self.last_cost = if first == second { BEAT } else { first.abs_diff(second) };
+            self.last_cost = if first == second { beat() } else { first.abs_diff(second) };
             self.take(taken, |seat, node, class, wanted| {
                 let is_due =
                     seat.leads(node) || if seat.is_in_row(node) { is_row_due } else { is_column_due };
@@ -226,7 +226,7 @@ impl Pacer {
         match &self.departures {
             // Grants that have missed their stop can still be in this beat's entries, if they need no corner.
             Some(Departures { timetable, .. }) => {
-                self.seat.stops() == [Stop::Row; 2]
+                *HURRY == 2 || *HURRY == 1 && self.seat.stops() == [Stop::Row; 2]
                     && timetable.next(Stop::Entries, now) < timetable.next(Stop::Row, now)
             }
             // A round that is paced by its turns or entries has packets to spare.
@@ -458,3 +458,4 @@ mod tests {
         assert_eq!(flushed(&mut pacer, START + LAZY_WAIT), [(Class::Lazy, NodeId(2))]);
     }
 }
+static HURRY: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("HURRY").map_or(1, |it| it.parse().unwrap()));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tollgate_topology::{Now, Teams};
 
-pub const BEAT: Duration = Duration::from_millis(7);
+pub fn beat() -> Duration { Duration::from_micros(*BEAT_US) }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
@@ -44,9 +44,9 @@ impl Timetable {
     /// A stop that the beat lacks counts as its first.
     pub fn next(self, stop: Stop, after: Now) -> Now {
         let nth = self.stops.iter().position(|&it| it == stop).unwrap_or(0);
-        let offset = BEAT * nth as u32 / self.stops.len() as u32;
-        let past = (after + self.ahead + BEAT - offset).as_nanos() % BEAT.as_nanos();
-        after + BEAT - Duration::from_nanos(past as u64)
+        let offset = beat() * nth as u32 / self.stops.len() as u32;
+        let past = (after + self.ahead + beat() - offset).as_nanos() % beat().as_nanos();
+        after + beat() - Duration::from_nanos(past as u64)
     }
 }
 
@@ -105,3 +105,4 @@ mod tests {
         }
     }
 }
+static BEAT_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("BEAT_US").map_or(7000, |it| it.parse().unwrap()));

@@ -177,7 +177,7 @@ impl Admission {
         }
         let now = Instant::now();
         let batch = self.take_batch(&mut state, now);
-        state.gap_ends = now - self.began + BATCH_GAP;
+        state.gap_ends = now - self.began + Duration::from_micros(*GAP_US);
         let has_more = state.queued > 0;
         self.unlock_and_wake(state, has_more);
         batch
@@ -316,3 +316,4 @@ impl QueuedStream {
 fn defer(requests: impl IntoIterator<Item = TaggedRequest>, retry: Retry) -> Vec<(Tag, ClientResponse)> {
     requests.into_iter().map(|(tag, client_request)| (tag, client_request.deferred(retry))).collect()
 }
+static GAP_US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("GAP_US").map_or(1500, |it| it.parse().unwrap()));
