@@ -28,6 +28,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A joined copy is told `overloaded` in place of a reason such as `parent_unseen`, and admission counts that as unserved. A stream with many such copies may pass for a flood. | `lane/src/copies.rs` |
 | A locker's log takes values of any size, and a page does not count rival bids. Six racing appends of 3 MiB would make a page that no client reads. The index's records are far smaller. | `archive/src/locker_log.rs` |
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
+| Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
