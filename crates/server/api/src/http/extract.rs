@@ -50,7 +50,9 @@ impl<S: Send + Sync> FromRequestParts<S> for WaitMs {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         let Query(query) = Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?;
-        Ok(Self(parameter(&query, "wait_ms")?.unwrap_or(0)))
+        // OpenAPI has no unsigned integers, so the document promises the range of a signed one.
+        let wait_ms: i32 = parameter(&query, "wait_ms")?.unwrap_or(0);
+        u32::try_from(wait_ms).map(Self).map_err(|_| ApiError::bad_request("wait_ms must not be negative"))
     }
 }
 
