@@ -45,4 +45,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | No test fails if a follower on its way to the present reads the archive or jumps over a split, or if a slow clock stops the read-back of a sealed payment. | Test each in the archiver. |
 | The follower's deletions have no bound on their listings, the secrets of 1.0.0 are not migrated in PostgreSQL, and no two indexes share a token amid failures. | Add each case again. |
 | Most cluster tests keep their files in memory, which narrows the time between an append and its sync. | Delay their syncs. |
+| The test of a narrow link runs alone, where its scene had up to three neighbours. | Trace its miss on a starved machine, and let it run among the others. |
+| Ten forgeries raise a client's charge 1.6 times, where the test used to demand over three. That follows from charging the true cost. | Nothing, unless a forger should pay a penalty too. |
 | No test shows that one dead connection has all others to that address closed. | Count the dials in `mesh/tests/mesh/calls.rs`. |

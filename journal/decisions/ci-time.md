@@ -103,6 +103,7 @@ a mint to be accepted before an expiry of 3 s and 5 s, and `validator-crash` nee
 
 At c7e54636, on 32 cores with nothing else running, the build took 226 s and the queue of 2,085 tests 772 s. Two tests failed. One found a true fault in the OpenAPI document.
 
-The other was `narrow_link`, whose slowest payment took 13.2 s against a limit of 10. It had taken 26.4 s in an earlier run, beside other work. Its scene used to have the machine to itself, and the queue had put it among thirty clusters.
-On the quiet machine, sixteen plays of the same build took 2.3 to 7.4 s. So it runs alone again, with the same limit, which adds over two minutes.
+The other was `narrow_link`, whose slowest payment took 13.2 s against a limit of 10. It had taken 26.4 s in an earlier run, beside other work. Its scene used to run beside at most three others, and the queue had put it among thirty clusters.
+On the quiet machine, sixteen plays of the same build took 2.3 to 7.4 s. So it now runs alone, with the same limit, which adds over two minutes.
+We first wrote that the scene had run alone too. A second reader (a model) corrected that, and had its files put back on the disk.
 We guess that waits for a processor hide the link's slowness, and have neither traced that nor tried deabbc1e on crowded cores.

@@ -151,7 +151,7 @@ fn a_forger_is_charged_what_its_signatures_cost_even_on_a_new_stream() {
         assert!((ratio / cost - 1.0).abs() < 0.15, "{forged} forged: {ratio}");
     }
     let ratio = honest_per_forger(10, 10);
-    assert!(ratio > 1.5, "ten forgeries already raise the charge: {ratio}");
+    assert!((1.5..1.8).contains(&ratio), "ten forgeries already raise the charge: {ratio}");
 }
 
 #[test]
