@@ -20,7 +20,7 @@ async fn over_http_it_ends_with_the_first_final_status_or_a_refusal() {
         (PaymentStatus::Expired, "status", "expired"),
         (stopping, "code", "shutting_down"),
     ] {
-        let response = wait_for(&api, "4000000000");
+        let response = wait_for(&api, "2147483647");
         for answer in [NOT_FOUND, NOT_FOUND, ClientResponse::Status(status)] {
             api.answer(&[answer]).await;
         }

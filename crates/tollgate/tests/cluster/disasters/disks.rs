@@ -17,7 +17,7 @@ pub async fn unarchived(nodes: usize) -> TestCluster {
 }
 
 /// A shard's first upload is due at once, whatever the interval. It would take any payment that came before it.
-async fn wait_for_first_uploads(cluster: &TestCluster) {
+pub async fn wait_for_first_uploads(cluster: &TestCluster) {
     for shard in cluster.shards().await {
         let mark = tollgate_archive::names::idle_mark(0, shard.range.first);
         let is_stored =

@@ -260,8 +260,10 @@ async fn a_follower_leaves_no_payment_in_the_mount_point_of_its_unmounted_direct
 #[tokio::test(flavor = "multi_thread")]
 async fn a_crowd_that_reads_the_whole_ledger_holds_back_neither_the_follower_nor_the_index() {
     const MINTS: usize = 150;
-    let settings = vec![("feed_rate".into(), "2MiB".into())];
+    // A follower that begins later does not store what is already archived.
+    let settings = vec![("feed_rate".into(), "2MiB".into()), ("archive_interval_s".into(), "600".into())];
     let cluster = TestCluster::start_as(Spec { secure: true, settings, ..spec(1) }).await;
+    super::disks::wait_for_first_uploads(&cluster).await;
     let issue = |words: &str| {
         let issued = cluster.local.command().args(["credential", "issue"]).args(words.split(' ')).output();
         String::from_utf8(issued.unwrap().stdout).unwrap().trim().to_owned()
