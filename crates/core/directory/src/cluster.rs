@@ -36,6 +36,8 @@ pub(crate) struct ClusterModel<'a> {
     pub hosts: ShardHosts<'a>,
     /// The shards in ID order, then the directory.
     pub groups: Vec<GroupInfo<'a>>,
+    /// Whether nodes with one lane keep their teams' leaders together.
+    pub has_team_leaders: bool,
 }
 
 pub(crate) struct ShardHosts<'a> {
@@ -107,7 +109,30 @@ impl<'a> ClusterModel<'a> {
                 weight: weight as u64,
             }
         };
-        Self { view, settings: view.settings, hosts, groups: view.routes().map(group).collect() }
+        let (groups, has_team_leaders) =
+            (view.routes().map(group).collect(), view.has_team_leaders(replication, 1));
+        Self { view, settings: view.settings, hosts, groups, has_team_leaders }
+    }
+
+    /// Whether the node is up, and hands its shards to its team's leader by itself.
+    pub fn follows_anchors(&self, node: NodeId) -> bool {
+        self.has_team_leaders && self.hosts[node].is_up() && self.hosts[node].lanes() == 1
+    }
+
+    /// Whether one of these nodes should lead all their shards. One small node decides that, since it would undo any other plan.
+    pub fn has_team_leader(&self, mut team: impl Iterator<Item = NodeId>) -> bool {
+        team.any(|node| self.follows_anchors(node))
+    }
+
+    /// Like [`Self::loads`], but a team with one leader shares that leader's load, so that only teams are compared.
+    pub fn comparable_loads(&self, weigh: impl Fn(&GroupInfo) -> u64) -> PerNode<u64> {
+        let is_shared = |group: &GroupInfo| self.has_team_leader(group.voters());
+        let mut loads = self.loads(|group| if is_shared(group) { 0 } else { weigh(group) });
+        for group in self.groups.iter().filter(|group| is_shared(group)) {
+            let weight = weigh(group);
+            group.voters().for_each(|node| loads[node] += weight + weight / self.hosts.replication as u64);
+        }
+        loads
     }
 
     /// Each node's load: the sum of its groups' weights, counted twice where it leads.

@@ -197,6 +197,19 @@ impl Genesis {
         }
     }
 
+    /// [`Self::routes_on`] a node with so many `lanes`, each naming the node that stands for election first.
+    pub fn first_routes(&self, node: NodeId, lanes: usize) -> Vec<Route> {
+        let mut routes = Vec::from_iter(self.routes_on(node).cloned());
+        if self.view().has_team_leaders(self.replication, lanes) {
+            let leaders = planner::founding_leaders(&self.nodes, self.replication.into());
+            for route in routes.iter_mut().filter(|route| route.group != GroupId::DIRECTORY) {
+                let chosen = route.leader.and_then(|it| leaders.get(&it).copied());
+                route.leader = chosen.filter(|&it| route.membership.on(it).is_some()).or(route.leader);
+            }
+        }
+        routes
+    }
+
     /// The founding groups that have a replica on `node`, the directory included.
     pub fn routes_on(&self, node: NodeId) -> impl Iterator<Item = &Route> {
         self.shards.iter().chain([&self.directory]).filter(move |route| route.membership.on(node).is_some())

@@ -22,7 +22,7 @@ pub struct ClusterStatus {
     /// In ID order.
     pub shards: Vec<ShardStatus>,
     /// The busiest active node's load divided by the mean load. On an idle cluster, it is computed from the load that
-    /// each node would get.
+    /// each node would get. The nodes of a team with one leader each count at the team's mean.
     pub balance: f64,
     /// The moves that are under way.
     pub moves: Vec<MoveStatus>,

@@ -151,7 +151,7 @@ fn balance(cluster: &ClusterModel) -> f64 {
     const IDLE_BELOW: usize = 10;
     let total: usize = cluster.groups.iter().map(|group| group.load() as usize).sum();
     let idle = total < IDLE_BELOW * cluster.groups.len();
-    let loads = cluster.loads(|group| if idle { group.weight } else { group.load().into() });
+    let loads = cluster.comparable_loads(|group| if idle { group.weight } else { group.load().into() });
     let loads: Vec<u64> = cluster.hosts.wanted().map(|host| loads[host.id]).collect();
     match loads.iter().max() {
         Some(&busiest @ 1..) => busiest as f64 * loads.len() as f64 / loads.iter().sum::<u64>() as f64,

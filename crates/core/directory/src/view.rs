@@ -15,6 +15,11 @@ use crate::{Credential, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessL
 /// and few enough to dial at every start.
 const NON_MEMBERS: usize = 6;
 
+/// Nodes of an earlier format do not keep their teams' leaders together.
+const TEAM_LEADERS_FORMAT: u16 = 27;
+/// With fewer teams, a node has few links anyway, and most of the machines would lead nothing.
+const FEWEST_TEAMS_WITH_LEADERS: usize = 3;
+
 /// A node saves its view, so that it can start while the directory is down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct View {
@@ -138,6 +143,21 @@ impl View {
         let route =
             if group == GroupId::DIRECTORY { &self.directory } else { self.shards.route(group.first()) };
         (route.group == group).then_some(route)
+    }
+
+    /// Whether a node with so many `lanes` should have one node lead all the shards of its team.
+    ///
+    /// That saves packets and syncs, which are most of a small machine's work. A machine with several lanes is bound by the work of
+    /// leading, and shares it. So does a team of five, whose leader would have five nodes' load.
+    pub fn has_team_leaders(&self, replication: u8, lanes: usize) -> bool {
+        // A node that has failed still counts, so that a failure does not change the shape.
+        let counts = |node: &&NodeRecord| {
+            matches!(node.lifecycle, NodeLifecycle::Active | NodeLifecycle::GivenUp)
+                && node.profile.role.hosts_shards()
+        };
+        (replication, lanes) == (3, 1)
+            && self.format.uses(TEAM_LEADERS_FORMAT)
+            && self.nodes.iter().filter(counts).count() >= 3 * FEWEST_TEAMS_WITH_LEADERS
     }
 
     /// The routes of the shards in ID order, and then the directory's route.

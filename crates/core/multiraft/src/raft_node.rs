@@ -219,6 +219,11 @@ impl<D: Disk> RaftNode<D> {
         self.raw.raft.lead_transferee.is_some()
     }
 
+    /// The follower to which a leader is handing over.
+    pub fn successor(&self) -> Option<ReplicaId> {
+        self.raw.raft.lead_transferee.map(ReplicaId::from_raft)
+    }
+
     /// Whether a candidate has had an answer from this voter.
     pub fn has_answered(&self, voter: u64) -> bool {
         self.raw.raft.prs().votes().contains_key(&voter)

@@ -303,6 +303,7 @@ impl<'a> Parts<'a> {
                 checker.serve(Verifier::new(ledger, backend, rand::random()))
             });
         }
+        let (replication, lanes) = (self.genesis.replication, self.threads.lanes);
         process::spawn("slowness".into(), move || {
             slowness::measure(
                 shared.id,
@@ -311,6 +312,7 @@ impl<'a> Parts<'a> {
                 &shared.meters,
                 &shared.mesh,
                 &shared.lanes,
+                |view| view.has_team_leaders(replication, lanes),
             )
         });
     }

@@ -35,6 +35,7 @@ mod life;
 mod limits;
 mod lockers;
 mod losses;
+mod onset;
 mod partners;
 mod peer_call;
 mod peer_handler;

@@ -8,7 +8,7 @@
 //! - how long the log takes to sync, counting a sync that has not ended.
 //!
 //! None is the length of a queue of requests, so they depend little on the load until the processors are full.
-//! A [bad link](crate::bad_link) adds a fixed time.
+//! A [bad link](crate::bad_link) adds a fixed time. Where teams have one leader, the lanes also hear of an [onset](crate::onset).
 
 use std::collections::VecDeque;
 use std::mem::replace;
@@ -17,13 +17,14 @@ use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
 use tollgate_admission::Meters;
+use tollgate_directory::View;
 use tollgate_mesh::{LinkFault, Mesh};
 use tollgate_process::die;
 use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
 use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::Lanes};
-use crate::{partners::own_groups, view::SharedView};
+use crate::{onset::Onset, partners::own_groups, view::SharedView};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -50,6 +51,7 @@ pub fn measure(
     meters: &Meters,
     mesh: &Mesh,
     lanes: &Lanes,
+    has_team_leaders: impl Fn(&View) -> bool,
 ) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
     // Each thread sets its own name, and some were only just started.
@@ -58,8 +60,16 @@ pub fn measure(
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
     let (mut is_starved, mut bad_link, started) = (false, BadLinkMemory::default(), Instant::now());
     let mut seen_version = None;
+    let (mut usual, mut watch) = (None, None);
     loop {
-        lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
+        watch = has_team_leaders(&view.current())
+            .then(|| watch.take().unwrap_or_else(|| OnsetWatch::new(storage)));
+        let sleeper = mean_lateness(|late| {
+            if let Some((watch, usual)) = watch.as_mut().zip(usual) {
+                watch.wake(late, usual, storage, lanes);
+            }
+        });
+        lateness.add(sleeper + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = storage.totals();
         // A window with no sync says nothing of the disk, so an idle node does not seem to have recovered.
         sync_time(&before, &after, Instant::now()).into_iter().for_each(|time| syncs.add(time));
@@ -99,11 +109,35 @@ pub fn measure(
         meters.is_starved.store(is_starved, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
         mesh.set_slowness(slowness);
-        lanes.set_slowness(OwnSlowness {
-            present: (present + of_link).into(),
-            stated: slowness,
-            has_bad_link,
-        });
+        let own = OwnSlowness { present: (present + of_link).into(), stated: slowness, has_bad_link };
+        lanes.set_slowness(watch.as_ref().map_or(own, |it| it.onset.raise(own)));
+        usual = Some(own);
+    }
+}
+
+/// Takes the same three times for an [`Onset`].
+struct OnsetWatch {
+    onset: Onset,
+    stages: [StageThreads; 3],
+    storage: StorageStats,
+}
+
+impl OnsetWatch {
+    fn new(storage: &Storage) -> Self {
+        let (onset, stages) = (Onset::new(Instant::now()), STAGES.map(StageThreads::named));
+        Self { onset, stages, storage: storage.totals() }
+    }
+
+    fn wake(&mut self, lateness: Duration, usual: OwnSlowness, storage: &Storage, lanes: &Lanes) {
+        let (now, told) = (Instant::now(), self.onset.raise(usual).present);
+        let other_waits = || {
+            let before = replace(&mut self.storage, storage.totals());
+            let waits = self.stages.iter_mut().map(StageThreads::take_mean_wait);
+            waits.chain(sync_time(&before, &self.storage, now)).sum()
+        };
+        if self.onset.wake(now, lateness, other_waits) && self.onset.raise(usual).present != told {
+            lanes.set_slowness(self.onset.raise(usual));
+        }
     }
 }
 
@@ -114,14 +148,14 @@ fn fade(stated: Duration) -> Duration {
 }
 
 /// Sleeps through one window. The wake-ups are due at fixed times, so a long stall counts for all that it has delayed.
-fn mean_lateness() -> Duration {
+fn mean_lateness(mut each: impl FnMut(Duration)) -> Duration {
     let (began, wakes) = (Instant::now(), WINDOW.div_duration_f32(WAKE_EVERY).round() as u32);
     let lateness = (1..=wakes).map(|wake| {
         let due = began + WAKE_EVERY * wake;
         std::thread::sleep(due.saturating_duration_since(Instant::now()));
         due.elapsed()
     });
-    lateness.sum::<Duration>() / wakes
+    lateness.inspect(|&late| each(late)).sum::<Duration>() / wakes
 }
 
 /// The threads of one stage, each with its time in the run queue so far, in nanoseconds, and how often it has run. There

@@ -5,6 +5,7 @@
 //!
 //! - [`teams`] divides the nodes into disjoint sets, each able to hold a whole group;
 //! - [`placement`] gives every group to a team, so that the teams carry the same weight;
+//! - [`team_leaders`] gives each team of small machines one leader, and spreads those over the zones;
 //! - [`round`] orders the next move for as many groups as the nodes have room for, and evens out the leaders;
 //! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out;
 //! - [`trios`] gives every group its witnesses.
@@ -16,6 +17,7 @@ mod leader_load;
 mod placement;
 mod round;
 mod splits;
+mod team_leaders;
 mod teams;
 mod trios;
 
@@ -23,8 +25,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use placement::TAKE_UP_TO_PERCENT;
 use round::PlanningRound;
+use team_leaders::RecentChoices;
 use teams::Team;
-pub(crate) use teams::found;
+pub(crate) use teams::{found, founding_leaders};
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 pub(crate) use trios::TrioPlanner;
 
@@ -56,6 +59,7 @@ pub(crate) struct Planner {
     pending: BTreeMap<GroupId, (GroupChange, Now)>,
     /// When each group last let an order pass without effect, as a shard does while its split is open. It waits behind the others.
     lapsed: BTreeMap<GroupId, Now>,
+    recent_leaders: RecentChoices,
     busy_at: Now,
     settled: bool,
 }
@@ -92,6 +96,7 @@ impl Planner {
             self.set_goals_at = now + SET_GOALS_EVERY;
             self.set_goals(cluster);
         }
+        round.choose_team_leaders(now, &mut self.recent_leaders, &self.teams, &self.goals);
         round.move_replicas(&self.goals, &self.lapsed);
         if may_balance {
             round.move_leaders(&self.goals);

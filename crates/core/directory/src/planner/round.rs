@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 
-use super::{Goals, leader_load::LeaderLoad};
+use super::team_leaders::{RecentChoices, TeamLeaders};
+use super::{Goals, leader_load::LeaderLoad, teams::Team};
 use crate::NodeLifecycle;
 use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 
@@ -27,6 +28,7 @@ pub(super) struct PlanningRound<'a> {
     busy: PerNode<ActiveTransfers>,
     /// Each node's replicas, counting those that the splits in `steps` will make.
     replicas: PerNode<u32>,
+    team_leaders: TeamLeaders,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,7 +42,8 @@ impl<'a> PlanningRound<'a> {
     pub fn new<'b>(cluster: &'a ClusterModel, pending: impl Iterator<Item = &'b GroupChange>) -> Self {
         let steps = pending.map(|order| (order.group, order.step)).collect();
         let (busy, replicas) = (cluster.hosts.each(ActiveTransfers::default()), cluster.hosts.each(0));
-        let mut round = Self { cluster, orders: Vec::new(), steps, busy, replicas };
+        let (orders, team_leaders) = Default::default();
+        let mut round = Self { cluster, orders, steps, busy, replicas, team_leaders };
         for group in &cluster.groups {
             let shards = if matches!(round.step_of(group), Some(ChangeKind::Split(_))) { 2 } else { 1 };
             group.route.membership.nodes().for_each(|node| round.replicas[node] += shards);
@@ -122,6 +125,19 @@ impl<'a> PlanningRound<'a> {
         }
     }
 
+    pub fn choose_team_leaders(
+        &mut self,
+        now: Now,
+        recent: &mut RecentChoices,
+        teams: &[Team],
+        goals: &Goals,
+    ) {
+        if self.cluster.has_team_leaders {
+            self.team_leaders =
+                TeamLeaders::choose((now, recent), self.cluster, (teams, goals), |it| self.next_leader(it));
+        }
+    }
+
     /// Repairs go first, then drains, then the groups that have the least way left to go.
     pub fn move_replicas(&mut self, goals: &Goals, lapsed: &BTreeMap<GroupId, Now>) {
         let cluster = self.cluster;
@@ -180,8 +196,8 @@ impl<'a> PlanningRound<'a> {
         let successors =
             group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(successor) = successors
-            .min_by_key(|&node| leading.at(node, group))
-            .filter(|_| leaving.contains(&leader) && !short)
+            .min_by_key(|&node| (Some(node) != self.team_leaders.of(group), leading.at(node, group)))
+            .filter(|_| leaving.contains(&leader) && !short && !self.team_leaders.follows_its_anchor(group))
         {
             return Some(ChangeKind::Lead(successor));
         }
@@ -211,6 +227,8 @@ impl<'a> PlanningRound<'a> {
                 !hosts.admits(&staying, to),
                 receiving >= limit,
                 from.map(|from| hosts[from].wanted),
+                // The shard then arrives with its new team's leader, and does not draw the team to another.
+                self.team_leaders.of(group).is_some_and(|chosen| chosen != to),
                 from == Some(leader),
                 receiving,
                 leading.at(to, group),
@@ -238,6 +256,10 @@ impl<'a> PlanningRound<'a> {
 
         let margin = cluster.mean_load() * MARGIN_PERCENT / 100;
         for group in at_goal {
+            if cluster.has_team_leader(group.voters()) {
+                self.gather(group);
+                continue;
+            }
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
             let successors = group.voters().filter(fit);
@@ -253,6 +275,17 @@ impl<'a> PlanningRound<'a> {
         }
     }
 
+    fn gather(&mut self, group: &GroupInfo) {
+        let is_due = |&chosen: &NodeId| {
+            group.leader != Some(chosen)
+                && self.cluster.may_lead(group, chosen)
+                && !self.team_leaders.follows_its_anchor(group)
+        };
+        if let Some(chosen) = self.team_leaders.of(group).filter(is_due) {
+            self.order(group, ChangeKind::Lead(chosen));
+        }
+    }
+
     fn next_leader(&self, group: &GroupInfo) -> Option<NodeId> {
         if let Some(ChangeKind::Lead(successor)) = self.step_of(group) {
             Some(successor)
@@ -262,6 +295,6 @@ impl<'a> PlanningRound<'a> {
     }
 }
 
-fn is_at(group: &GroupInfo, goal: &[NodeId]) -> bool {
+pub(super) fn is_at(group: &GroupInfo, goal: &[NodeId]) -> bool {
     group.voters().count() == goal.len() && group.voters().all(|node| goal.contains(&node))
 }

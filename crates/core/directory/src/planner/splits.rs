@@ -52,7 +52,7 @@ pub(super) fn for_weight(round: &mut PlanningRound) -> bool {
 /// Splits the heaviest shard of each node that is still too busy. Called once no move would help any more.
 pub(super) fn for_balance(round: &mut PlanningRound) {
     let (cluster, hosts) = (round.cluster, &round.cluster.hosts);
-    let loads = cluster.loads(|group| group.weight);
+    let loads = cluster.comparable_loads(|group| group.weight);
     let mut zones: BTreeMap<usize, (u64, u64)> = BTreeMap::new();
     for host in hosts.wanted().filter(|host| host.is_up()) {
         let (total, size) = zones.entry(host.zone).or_default();

@@ -127,3 +127,10 @@ pub(crate) fn found(nodes: &[NodeRecord], replication: usize, settings: &Setting
     }
     shards
 }
+
+/// For each node of a founding team, the one that leads first if the team has one leader. The zones take turns.
+pub(crate) fn founding_leaders(nodes: &[NodeRecord], replication: usize) -> BTreeMap<NodeId, NodeId> {
+    let teams = form(&ShardHosts::new(nodes, replication), &[], &[]);
+    let seats = teams.iter().enumerate();
+    seats.flat_map(|(turn, team)| team.iter().map(move |&node| (node, team[turn % team.len()]))).collect()
+}

@@ -68,6 +68,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         {
             let staying = state.membership.voters().filter(|&id| Some(id) != state.membership.leaving);
             let level = staying.filter(|&id| id != self.id && self.raft.matched(id) == state.applied.index);
+            let own = own.filter(|_| !self.team.is_led_by(self.id.node));
             if let Some(successor) = self.slowness.successor_of_winner(term, own, level) {
                 tracing::info!(group = %self.group, to = %successor.node, "elected, but handing over to a quicker node");
                 self.raft.transfer_leader(successor);

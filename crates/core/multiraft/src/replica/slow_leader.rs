@@ -9,6 +9,9 @@
 //! 2. If every voter was slow as the leader, and only as the leader, the cause is the shard's own load. Rule 1 then holds
 //!    for as long as that lasts, so a hot shard goes round its voters once and stays.
 //!
+//! A [team's](super::team_leader) anchor decides for all its shards. It waits a quarter as long or less, since its node is on the path
+//! of three times as many payments.
+//!
 //! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
 //! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
 //!
@@ -28,7 +31,7 @@ use tollgate_topology::{GroupId, NodeId, Now, OwnSlowness, ReplicaId, Slowness};
 use super::leadership::Leadership;
 use crate::disk::Disk;
 use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LEADER_MEMORY};
-use crate::timeouts::{LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
+use crate::timeouts::{HAND_OVER_TEAM_AFTER, LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
 /// leaderships move only for a difference of this much.
@@ -40,11 +43,31 @@ const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 /// A leader that is twice as slow as a follower hands over after this long. One that is five times as slow takes a second.
 const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(16);
 
-/// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does.
-fn time_to_be_sure(own: Duration, successors: Duration) -> Duration {
-    let gain = own - successors;
-    let doubt = if gain < GRAVE { successors.div_duration_f32(gain) } else { 0.0 };
-    HAND_OVER_AFTER.max(TWICE_AS_SLOW_FOR.mul_f32(doubt.min(1.0).powi(2)))
+/// What a handover would move.
+#[derive(Clone, Copy)]
+pub(super) enum Stake {
+    Shard,
+    Team,
+}
+
+impl Stake {
+    fn least_wait(self) -> Duration {
+        match self {
+            Self::Shard => HAND_OVER_AFTER,
+            Self::Team => HAND_OVER_TEAM_AFTER,
+        }
+    }
+
+    /// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does.
+    fn time_to_be_sure(self, own: Duration, successors: Duration) -> Duration {
+        let gain = own - successors;
+        let doubt = if gain < GRAVE { successors.div_duration_f32(gain) } else { 0.0 };
+        let twice_as_slow_for = match self {
+            Self::Shard => TWICE_AS_SLOW_FOR,
+            Self::Team => TWICE_AS_SLOW_FOR / 4,
+        };
+        self.least_wait().max(twice_as_slow_for.mul_f32(doubt.min(1.0).powi(2)))
+    }
 }
 
 /// What a replica knows of the other members' slowness.
@@ -100,6 +123,13 @@ impl MemberSlowness {
     pub fn compare_speed(&self, own: Option<Slowness>, other: NodeId) -> Ordering {
         let Some((own, &(its, _))) = own.zip(self.current.get(&other)) else { return Ordering::Equal };
         its.is_clearly_above(own).cmp(&own.is_clearly_above(its))
+    }
+
+    /// Whether `other` is clearly slower than this node, or `None` if it cannot take over.
+    pub fn is_slower(&self, other: NodeId, own: Option<OwnSlowness>) -> Option<bool> {
+        let its = self.current.get(&other)?.0;
+        (Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)
+            .then(|| own.is_some_and(|own| its.is_clearly_above(own.stated)))
     }
 
     /// Forgets what is out of date. `own` is this node's slowness, if it leads.
@@ -190,7 +220,7 @@ impl MemberSlowness {
         now: Now,
         own: Option<OwnSlowness>,
         random: &mut impl Rng,
-        group: GroupId,
+        (group, stake): (GroupId, Stake),
         leader: Option<Leadership<D>>,
     ) -> Option<ReplicaId> {
         let leader = leader.zip(own);
@@ -204,18 +234,21 @@ impl MemberSlowness {
             return None;
         };
         let quickest = successors.iter().filter_map(|it| self.expected(it.node)).min()?;
-        let due = *self.slower_since.get_or_insert(now) + time_to_be_sure(own.into(), quickest.into());
+        let due = *self.slower_since.get_or_insert(now) + stake.time_to_be_sure(own.into(), quickest.into());
         if now < due || leader.raft.is_changing() {
             return None;
         }
         // A follower that falls behind for a moment does not restart the wait, since a starved leader sees many such moments.
         successors.retain(|&id| leader.is_answering(id) && leader.is_caught_up(id));
-        // The choice is random, so that a node with many shards does not give them all to one other.
-        let successor = *successors.choose(random)?;
+        let successor = *match stake {
+            // The choice is random, so that a node with many shards does not give them all to one other.
+            Stake::Shard => successors.choose(random),
+            Stake::Team => successors.iter().min_by_key(|it| self.expected(it.node)),
+        }?;
         let (own_us, its_us) = (own.0, self.expected(successor.node).map(|it| it.0));
         tracing::info!(%group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
         reached("slowness: leadership handed over");
-        self.slower_since = Some(now + HAND_OVER_AGAIN_AFTER - HAND_OVER_AFTER);
+        self.slower_since = Some(now + HAND_OVER_AGAIN_AFTER - stake.least_wait());
         Some(successor)
     }
 
