@@ -26,6 +26,9 @@ struct Args {
     /// Draw hostile clients, amid many moves, splits and horizons, and only faults that lose no data.
     #[arg(long, conflicts_with_all = ["attack", "twins"])]
     hostile: bool,
+    /// Draw nine to twelve small machines, so that each team has one leader.
+    #[arg(long, conflicts_with_all = ["attack", "twins", "hostile"])]
+    teams: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -77,6 +80,7 @@ fn main() -> anyhow::Result<ExitCode> {
         None if args.old_format => Scenario::StormInFormat(tollgate_topology::FORMAT - 1),
         None if args.twins => Scenario::Twins,
         None if args.hostile => Scenario::Hostile,
+        None if args.teams => Scenario::Teams,
         None => Scenario::Storm,
     };
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };

@@ -31,6 +31,9 @@ pub enum Forgetful {
 pub struct Mix {
     pub replication: u8,
     pub founders: usize,
+    /// The operator adds no server and splits no shard beyond these.
+    pub max_servers: usize,
+    pub max_groups: usize,
     pub zones: usize,
     pub witnesses: usize,
     /// The longest that a witness takes to sync.
@@ -79,6 +82,8 @@ impl Mix {
         Self {
             replication,
             founders: usize::from(replication) + rng.number(0..=3),
+            max_servers: 9,
+            max_groups: 10,
             zones: rng.pick(&[1, replication.into()]),
             witnesses: Roster::size_for(replication),
             witness_delay: Duration::ZERO,
@@ -158,6 +163,15 @@ impl Mix {
             faults,
             ..drawn
         }
+    }
+
+    /// Enough small machines for each team to have one leader, and now and then a larger one among them.
+    pub fn draw_teams(rng: &mut SimRng) -> Self {
+        let mut mix = Self::draw(rng);
+        (mix.replication, mix.founders, mix.zones) = (3, rng.number(9..=12), rng.pick(&[1, 3, 3]));
+        (mix.max_lanes, mix.settings.replicas_per_node) =
+            (rng.pick(&[1, 1, 2]), Some(rng.number(2..=4) as u32));
+        Self { max_servers: 14, max_groups: 22, ..mix }
     }
 
     /// Only faults that lose no data, but many moves, splits, checkpoints and horizons, and little room for reads.

@@ -11,8 +11,6 @@ use crate::server::{Server, SimInput};
 use crate::witnesses::WitnessChange;
 use crate::world::World;
 
-const MAX_SERVERS: usize = 9;
-const MAX_GROUPS: usize = 10;
 /// This long after the storm, the operator ends all drains, and removes the dead nodes if there are several. The
 /// directory needs that help by design: it treats several dead nodes as an outage and does not repair them, and it
 /// places nothing on a draining node even if a group is short of members.
@@ -62,7 +60,7 @@ impl World {
             OperatorAction::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
                 self.order_drop(id, member);
             }
-            OperatorAction::Grow if self.servers.len() < MAX_SERVERS => {
+            OperatorAction::Grow if self.servers.len() < self.mix.max_servers => {
                 let zone = self.rng.number(0..=self.mix.zones - 1);
                 self.add_server(zone.to_string());
             }
@@ -84,7 +82,7 @@ impl World {
 
     /// Orders a split at a random point, and returns the ID that the new shard would have.
     pub fn order_split(&mut self, group: GroupId) -> Option<GroupId> {
-        if group == GroupId::DIRECTORY || self.raft_checker.groups.len() >= MAX_GROUPS {
+        if group == GroupId::DIRECTORY || self.raft_checker.groups.len() >= self.mix.max_groups {
             return None;
         }
         let range = self.raft_checker.groups[&group].range;

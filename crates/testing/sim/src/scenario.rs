@@ -17,6 +17,8 @@ pub enum Scenario {
     StormInFormat(u16),
     /// Most faults are twins.
     Twins,
+    /// A storm in a cluster whose teams have one leader each.
+    Teams,
     /// Hostile clients, amid many moves, splits and horizons.
     Hostile,
     /// The seed chooses only its timings and sizes.
@@ -41,6 +43,7 @@ impl Scenario {
             Self::Storm | Self::StormInFormat(_) => storm(rng),
             Self::StormLike(other) => storm(&mut SimRng::new(other)),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
+            Self::Teams => Mix::draw_teams(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
             Self::Attack(attack) => attack.mix(rng),
             Self::WitnessedAttack(attack) => attack.mix(rng),
@@ -51,7 +54,9 @@ impl Scenario {
             world.servers.iter_mut().for_each(|it| it.view = world.genesis.view());
         }
         judge(seed, world, |world| match self {
-            Self::Storm | Self::StormInFormat(_) | Self::StormLike(_) | Self::Twins => world.play(),
+            Self::Storm | Self::StormInFormat(_) | Self::StormLike(_) | Self::Twins | Self::Teams => {
+                world.play()
+            }
             Self::Hostile => {
                 world.workload.turn_hostile();
                 world.play();

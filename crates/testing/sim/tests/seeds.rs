@@ -130,6 +130,13 @@ fn twins_get_right_answers() {
 }
 
 #[test]
+fn the_promises_hold_with_team_leaders() {
+    let report = run_all(0..60, 1, |seed| Scenario::Teams.run(seed));
+    assert_eq!(report.failures, []);
+    assert!(report.reached.contains_key("team: a shard followed its anchor"));
+}
+
+#[test]
 fn hostile_clients_get_right_answers() {
     assert_eq!(run_all(0..60, 1, |seed| Scenario::Hostile.run(seed)).failures, []);
 }

@@ -8,5 +8,6 @@ mod growing;
 mod healing;
 #[allow(dead_code)]
 mod model;
+mod team_leaders;
 mod views;
 mod witnesses;

@@ -32,6 +32,7 @@ mod rolling_restart;
 mod rolling_upgrade;
 mod scale_in;
 mod scale_out;
+mod team_leaders;
 mod thousand;
 mod upgrade;
 mod validator_crash;
@@ -81,6 +82,7 @@ pub const ALL: &[Scenario] = &[
     upgrade::SCENARIO,
     issuer_rotation::SCENARIO,
     relays::SCENARIO,
+    team_leaders::SCENARIO,
     http::SCENARIO,
     scale_out::SCENARIO,
     scale_in::SCENARIO,

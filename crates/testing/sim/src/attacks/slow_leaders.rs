@@ -113,7 +113,7 @@ fn leader(script: &AttackScript) -> NodeId {
 }
 
 /// Payments that each have one input on the shard and one on another. The shard is the home of every second one.
-fn payments(script: &mut AttackScript) -> Vec<Payment> {
+pub fn payments(script: &mut AttackScript) -> Vec<Payment> {
     let mints = [true, false].map(|on_the_shard| mint_coins(script, on_the_shard, PAYMENTS));
     let payment =
         |index: u16| merge([index % 2, 1 - index % 2].map(|it| mints[usize::from(it)].spend(index)).into());

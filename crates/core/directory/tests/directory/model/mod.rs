@@ -23,6 +23,8 @@ pub const LANES: u8 = 2;
 pub struct SimulatedCluster {
     pub now: Now,
     pub genesis: Genesis,
+    /// The lanes of the nodes that start from now on.
+    pub lanes: u8,
     pub groups: BTreeMap<GroupId, SimulatedShard>,
     /// The agents of the nodes that are up.
     pub agents: BTreeMap<NodeId, Vec<Agent>>,
@@ -88,7 +90,12 @@ impl SimulatedCluster {
     }
 
     pub fn found(genesis: Genesis, coins: u64) -> Self {
+        Self::found_with_lanes(genesis, coins, LANES)
+    }
+
+    pub fn found_with_lanes(genesis: Genesis, coins: u64, lanes: u8) -> Self {
         let mut model = Self {
+            lanes,
             now: Now::ZERO,
             groups: BTreeMap::new(),
             agents: BTreeMap::new(),
@@ -118,7 +125,9 @@ impl SimulatedCluster {
             genesis,
         };
         let rosters = model.genesis.rosters();
-        for route in model.genesis.view().routes() {
+        let routes =
+            model.genesis.nodes.iter().flat_map(|it| model.genesis.first_routes(it.id, lanes.into()));
+        for route in Vec::from_iter(routes) {
             let mut shard = SimulatedShard::new(route.clone(), 0);
             shard.coins = (coins as f64 * shard.share()) as u64;
             let witnesses = rosters.get(&route.group).map(|roster| roster.ids().collect());
@@ -134,8 +143,8 @@ impl SimulatedCluster {
         let (node, incarnation) = (NodeId(node), Incarnation(self.random.random()));
         let view = self.saved_views.remove(&node).unwrap_or_else(|| self.genesis.view());
         let agent =
-            |lane| Agent::new(Origin { node, incarnation, lane, lanes: LANES }, view.clone(), self.now);
-        self.agents.insert(node, (0..LANES).map(agent).collect());
+            |lane| Agent::new(Origin { node, incarnation, lane, lanes: self.lanes }, view.clone(), self.now);
+        self.agents.insert(node, (0..self.lanes).map(agent).collect());
     }
 
     pub fn stop(&mut self, node: u32) {
@@ -168,7 +177,12 @@ impl SimulatedCluster {
 
     /// Gives a command to the first node that is up, and waits for its outcome.
     pub fn command(&mut self, command: DirectoryCommand) -> CommandOutcome {
-        self.agents.values_mut().next().expect("a node is up")[1].command(self.now, 0, command);
+        self.agents
+            .values_mut()
+            .next()
+            .and_then(|it| it.last_mut())
+            .expect("a node is up")
+            .command(self.now, 0, command);
         loop {
             self.step();
             if let Some(outcome) = self.outcome.take() {
@@ -265,15 +279,17 @@ impl SimulatedCluster {
             }
         }
         self.most_receiving = receiving.into_values().fold(self.most_receiving, usize::max);
+        self.follow_anchors();
 
         let mut agents = mem::take(&mut self.agents);
         for (&node, lanes) in &mut agents {
+            let count = lanes.len() as u8;
             for (lane, agent) in (0..).zip(lanes) {
                 let saved_view_version =
                     if self.not_saving.contains(&node) { 0 } else { agent.view().version };
                 agent.tick(self.now, || LaneReport {
                     saved_view_version,
-                    ..self.lane_report(node, lane, held.get(&node).map_or(&[], Vec::as_slice))
+                    ..self.lane_report(node, (lane, count), held.get(&node).map_or(&[], Vec::as_slice))
                 });
                 agent.take_events().into_iter().for_each(|event| self.handle(node, event));
             }
@@ -282,7 +298,28 @@ impl SimulatedCluster {
         self.run_directory();
     }
 
-    fn lane_report(&mut self, node: NodeId, lane: u8, held: &[GroupId]) -> LaneReport {
+    /// Like real nodes, those with one lane hand a shard to the leader of the first that has the same voters.
+    fn follow_anchors(&mut self) {
+        if !self.view().has_team_leaders(self.genesis.replication, 1) {
+            return;
+        }
+        let mut anchors = BTreeMap::new();
+        let is_still = |it: &&mut SimulatedShard| it.share() > 0.0 && !it.route.membership.is_moving();
+        for shard in self.groups.values_mut().filter(is_still) {
+            let (team, leader) = (BTreeSet::from_iter(shard.voters()), shard.route.leader);
+            let wanted = *anchors.entry(team).or_insert(leader);
+            if wanted.is_some()
+                && leader.is_some_and(|it| {
+                    Some(it) != wanted && self.agents.get(&it).is_some_and(|it| it.len() == 1)
+                })
+            {
+                shard.elect(wanted);
+                self.work.handovers += 1;
+            }
+        }
+    }
+
+    fn lane_report(&mut self, node: NodeId, (lane, lanes): (u8, u8), held: &[GroupId]) -> LaneReport {
         let used_bytes = held.iter().map(|group| self.groups[group].coins * BYTES_PER_COIN).sum();
         let memory =
             MemoryUsage { used_bytes, limit_bytes: self.memory_limits.get(&node).copied().unwrap_or(0) };
@@ -312,7 +349,7 @@ impl SimulatedCluster {
                 state,
             }
         };
-        let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
+        let replicas = held.iter().filter(|group| group.lane_key() % lanes == lane).map(report).collect();
         let full =
             Alarm { kind: AlarmKind::DiskNearlyFull, node: Some(node), group: None, message: String::new() };
         let mut alarms = Vec::from_iter(self.full_disks.contains(&node).then_some(full));
@@ -363,7 +400,8 @@ impl SimulatedCluster {
                 self.directory.receive(self.now, from, message);
                 self.directory_time += began.elapsed();
             } else if let Some(lanes) = self.agents.get_mut(&to) {
-                lanes[usize::from(key % LANES)].receive(self.now, from, message);
+                let lane = usize::from(key) % lanes.len();
+                lanes[lane].receive(self.now, from, message);
             }
         }
         while self.directory.has_proposal() {
