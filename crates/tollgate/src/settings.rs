@@ -42,7 +42,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   disk_reserve         the free disk below which payments are refused [default: 1GiB and thrice the checkpoints]
   witness.ledger, witness.epoch
                        run as a witness of this cluster, and not as a node; `tollgate init` sets them
-  mesh.routing         direct, grid (through one relay) or auto [default: auto]
+  mesh.routing         direct, grid (through relays) or auto [default: auto]
   mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
 
 #[derive(clap::Args, Serialize)]

@@ -86,6 +86,15 @@ impl Teams {
         self.teams.len().div_ceil(self.columns())
     }
 
+    pub fn has_followers(&self) -> bool {
+        self.index.len() > self.teams.len()
+    }
+
+    /// Whether there are too many hubs to link directly.
+    pub fn are_many(&self) -> bool {
+        self.teams.len() > MOST_IN_ONE_ROW
+    }
+
     pub fn team_of(&self, node: NodeId) -> Option<&Team> {
         Some(&self.teams[*self.index.get(&node)?])
     }

@@ -10,7 +10,11 @@ use crate::{
     hub::{Hub, PeerTable},
     pacer::Class,
     peer::{Peer, PushOutcome},
+    relay::{self, Health, MOST_RELAYS, Stage},
 };
+
+/// The lane key of the probes that tell whether a link can serve as a hop, and of their echoes. Those that time round trips have 0.
+pub(crate) const HOP_PROBE: u8 = 1;
 
 /// How one message travels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,6 +32,9 @@ pub struct SendBatch<'a> {
     peer_table: Arc<PeerTable>,
     now: Now,
     to_list: Vec<(NodeId, Class)>,
+    /// The refusals that this batch has sent: to whom, and of which destination.
+    refused: Vec<(NodeId, NodeId)>,
+    relayable_bytes: usize,
     sent: u64,
     relayed: u64,
     dropped: u64,
@@ -40,6 +47,8 @@ impl<'a> SendBatch<'a> {
             peer_table: hub.peer_table(),
             now: hub.now(),
             to_list: Vec::new(),
+            refused: Vec::new(),
+            relayable_bytes: 0,
             sent: 0,
             relayed: 0,
             dropped: 0,
@@ -51,13 +60,17 @@ impl<'a> SendBatch<'a> {
         self.send_as(LinkTraffic::other(options.may_relay, lane_key), to, lane_key, options, write);
     }
 
-    /// Whether messages to this node may have to wait, so that it is worth telling their kinds of traffic apart. On a grid
-    /// they may take either relay.
+    /// Whether messages to this node may have to wait, so that it is worth telling their kinds of traffic apart. They
+    /// may take any relay.
     pub fn is_congested(&self, to: NodeId) -> bool {
         let is_congested = |node| self.peer(node).is_some_and(Peer::is_congested);
         is_congested(to)
-            || (self.hub.chooser.using_grid()
-                && self.peer_table.grid.corners(self.hub.config.node, to).any(is_congested))
+            || (self.hub.uses_relays(&self.peer_table)
+                && relay::stages(&self.peer_table.teams, self.hub.config.node, to)
+                    .into_iter()
+                    .flat_map(|(_, relays)| relays)
+                    .flatten()
+                    .any(is_congested))
     }
 
     /// Like [`Self::send`], for a message whose kind of traffic is known.
@@ -74,23 +87,51 @@ impl<'a> SendBatch<'a> {
             SendOptions { may_relay: true, .. } => (FrameKind::Urgent, Class::Request),
             SendOptions { may_relay: false, .. } => (FrameKind::Replication, Class::Replication),
         };
-        let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
-        let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
+        let mut header = FrameHeader { lane_key, ..FrameHeader::signal(kind, self.hub.config.node, to) };
+        let mut hop = to;
+        if options.may_relay {
+            self.peer(to).into_iter().for_each(|it| self.hub.load.count_message(self.now, &it.direct_round));
+            if self.hub.uses_relays(&self.peer_table) || self.peer(to).is_none() {
+                header.relays_left = if self.peer_table.has_long_paths { MOST_RELAYS } else { 1 };
+                hop = self.choose_relay(header, header.from).unwrap_or(to);
+            }
+        }
         self.sent += u64::from(self.push(hop, header, (class, traffic), write));
     }
 
-    /// Passes on another node's frame.
-    pub(crate) fn relay(&mut self, header: FrameHeader, payload: &[u8]) {
+    /// Passes on another node's frame, which came by the link to `previous`.
+    pub(crate) fn relay(&mut self, previous: NodeId, header: FrameHeader, payload: &[u8]) {
         let class = if header.kind == FrameKind::Lazy { Class::Lazy } else { Class::Request };
+        let header = FrameHeader { relays_left: header.relays_left.min(MOST_RELAYS - 1), ..header };
+        let hop = self.choose_relay(header, previous).unwrap_or(header.to);
+        if hop == header.to && self.check_link(hop) == Health::Dead {
+            self.refuse(previous, header.to);
+        }
         let traffic = LinkTraffic::Relayed(header.lane_key);
-        let queued = self.push(header.to, header, (class, traffic), |bytes| bytes.extend_from_slice(payload));
+        let queued = self.push(hop, header, (class, traffic), |bytes| bytes.extend_from_slice(payload));
         self.relayed += u64::from(queued && header.kind.is_message());
     }
 
-    /// Sends a probe or an echo.
-    pub(crate) fn signal(&mut self, kind: FrameKind, relay: NodeId, to: NodeId) {
-        let header = FrameHeader::signal(kind, self.hub.config.node, to);
-        self.push(relay, header, (Class::Request, LinkTraffic::Probes), |_| {});
+    /// Answers a probe that came by the link to `previous`.
+    pub(crate) fn echo(&mut self, previous: NodeId, probe: FrameHeader) {
+        let echo = FrameHeader::signal(FrameKind::Echo, self.hub.config.node, probe.from);
+        let class = if probe.lane_key == HOP_PROBE { Class::Lazy } else { Class::Request };
+        self.push(
+            previous,
+            FrameHeader { lane_key: probe.lane_key, ..echo },
+            (class, LinkTraffic::Probes),
+            |_| {},
+        );
+    }
+
+    fn refuse(&mut self, previous: NodeId, to: NodeId) {
+        if self.peer_table.has_long_paths && !self.refused.contains(&(previous, to)) {
+            self.refused.push((previous, to));
+            let header = FrameHeader::signal(FrameKind::NoWay, self.hub.config.node, previous);
+            self.push(previous, header, (Class::Request, LinkTraffic::Probes), |it| {
+                it.extend(to.0.to_le_bytes())
+            });
+        }
     }
 
     pub(crate) fn probe_directly(&mut self, to: NodeId, complains: bool) {
@@ -104,46 +145,70 @@ impl<'a> SendBatch<'a> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
     }
 
-    /// Chooses a working relay to `to`, if grid routing is in use: the first corner, unless it is clearly the slower.
-    /// A direct link is better than a starved relay.
-    fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
-        self.hub.chooser.count(self.now, &self.peer(to)?.paths);
-        if !self.hub.chooser.using_grid() {
-            return None;
-        }
-        let (mut starved, mut last_resort) = (None, None);
-        let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
-        let mut corners = [ranked.next(), ranked.next()];
-        if let [Some((_, first)), Some((_, second))] = corners
-            && self.peer(first)?.condition().delay().is_clearly_above(self.peer(second)?.condition().delay())
-        {
-            corners.reverse();
-        }
-        for (rank, relay) in corners.into_iter().flatten() {
-            let health = self.peer(to)?.paths.check(self.now, rank, relay);
-            if health.wants_probe {
-                self.signal(FrameKind::Probe, relay, to);
-            }
-            if self.peer(relay)?.is_unreachable() {
-                continue;
-            }
-            if health.works && !self.peer(relay)?.condition().is_starved {
-                return Some(relay);
-            }
-            if health.works {
-                starved.get_or_insert(relay);
-            }
-            // A cluster that is merely slow would only be slowed further by N² direct dials.
-            if rank == 0 && health.is_new || health.silence < self.hub.echo_timeout.limit() {
-                last_resort.get_or_insert(relay);
-            }
-        }
-        match starved {
-            Some(relay) => self.peer(to)?.is_unreachable().then_some(relay),
-            None => last_resort,
-        }
+    pub(crate) fn has_long_paths(&self) -> bool {
+        self.peer_table.has_long_paths
     }
 
+    /// Chooses the next relay of a frame, from the first stage that works. Of two corners it takes the first, unless that is clearly
+    /// the slower. Any later stage is better than a starved corner.
+    fn choose_relay(&mut self, header: FrameHeader, previous: NodeId) -> Option<NodeId> {
+        let FrameHeader { from, to, relays_left: 1.., .. } = header else { return None };
+        if self.peer(to).is_none() {
+            return self.hub.way_back(to).filter(|&it| it != previous);
+        }
+        let (me, mut starved) = (self.hub.config.node, None);
+        for (stage, mut relays) in relay::stages(&self.peer_table.teams, me, to) {
+            // Whoever sent it here takes this node for a hub.
+            if stage == Stage::OwnHub && from != me {
+                continue;
+            }
+            let condition = |batch: &Self, node| batch.peer(node).map(Peer::condition).unwrap_or_default();
+            if let [Some(first), Some(second)] = relays
+                && condition(self, first).delay().is_clearly_above(condition(self, second).delay())
+            {
+                relays.reverse();
+            }
+            let mut doubtful = None;
+            for relay in relays.into_iter().flatten().filter(|&it| it != from && it != previous) {
+                match self.check_relay(relay, header) {
+                    Health::Good if stage == Stage::Corner && condition(self, relay).is_starved => {
+                        starved = starved.or(Some(relay));
+                    }
+                    Health::Good => return Some(relay),
+                    Health::Doubtful => doubtful = doubtful.or(Some(relay)),
+                    Health::Dead => {}
+                }
+            }
+            if doubtful.is_some() && starved.is_none() {
+                return doubtful;
+            }
+        }
+        starved.filter(|_| self.check_link(to) == Health::Dead)
+    }
+
+    fn check_relay(&mut self, relay: NodeId, header: FrameHeader) -> Health {
+        let health = self.check_link(relay);
+        let refusal = self.peer(relay).and_then(|it| it.hop.lock().check_refusal(self.now, header.to));
+        if refusal == Some(true) {
+            let probe = FrameHeader { kind: FrameKind::Probe, from: self.hub.config.node, ..header };
+            self.push(relay, probe, (Class::Request, LinkTraffic::Probes), |_| {});
+        }
+        if refusal.is_some() { Health::Dead } else { health }
+    }
+
+    fn check_link(&mut self, node: NodeId) -> Health {
+        let Some(peer) = self.peer(node) else { return Health::Dead };
+        let (health, wants_probe) = peer.hop.lock().check(self.now, || self.hub.echo_timeout.limit());
+        let health = if peer.is_unreachable() { Health::Dead } else { health };
+        if wants_probe {
+            let probe = FrameHeader::signal(FrameKind::Probe, self.hub.config.node, node);
+            let probe = FrameHeader { lane_key: HOP_PROBE, ..probe };
+            self.push(node, probe, (Class::Lazy, LinkTraffic::Probes), |_| {});
+        }
+        health
+    }
+
+    /// The `header` has the relays that the frame may pass from here on, which include `hop`.
     fn push(
         &mut self,
         hop: NodeId,
@@ -151,7 +216,19 @@ impl<'a> SendBatch<'a> {
         class: (Class, LinkTraffic),
         write: impl FnOnce(&mut Vec<u8>),
     ) -> bool {
-        match self.peer(hop).map_or(PushOutcome::Dropped, |peer| peer.push(self.now, header, class, write)) {
+        let relays_left = if hop == header.to { 0 } else { header.relays_left.saturating_sub(1) };
+        let (header, mut written) = (FrameHeader { relays_left, ..header }, 0);
+        let write = |bytes: &mut Vec<u8>| {
+            let before = bytes.len();
+            write(bytes);
+            written = bytes.len() - before;
+        };
+        let outcome =
+            self.peer(hop).map_or(PushOutcome::Dropped, |it| it.push(self.now, header, class, write));
+        if !matches!(class.1, LinkTraffic::Direct(_)) {
+            self.relayable_bytes += written;
+        }
+        match outcome {
             PushOutcome::List(class) => self.to_list.push((hop, class)),
             PushOutcome::AlreadyListed => {}
             PushOutcome::Dropped => {
@@ -169,7 +246,7 @@ impl Drop for SendBatch<'_> {
             self.hub.list(self.now, &self.to_list);
         }
         if self.sent + self.relayed + self.dropped > 0 {
-            self.hub.chooser.count_relayed(self.relayed);
+            self.hub.load.count_bytes(self.relayable_bytes);
             let mut stats = self.hub.stats.lock();
             stats.messages_sent += self.sent;
             stats.messages_relayed += self.relayed;

@@ -33,7 +33,8 @@ impl Default for MeshTuning {
 #[serde(rename_all = "lowercase")]
 pub enum MeshRouting {
     Direct,
+    /// Through the hubs, which form rows and columns however few they are.
     Grid,
-    /// Uses the grid while direct links would exceed the packet budget and the grid needs fewer packets.
+    /// Through the hubs while the node is busy, and directly while it is quiet.
     Auto,
 }

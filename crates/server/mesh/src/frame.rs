@@ -2,7 +2,8 @@
 //!
 //! | bytes | field |
 //! | --- | --- |
-//! | 4 | the payload's length, little-endian like the rest |
+//! | 3 | the payload's length, little-endian like the rest |
+//! | 1 | how many more relays it may pass after the node that reads it; 0 before format 27 |
 //! | 1 | [`FrameKind`] |
 //! | 1 | lane key |
 //! | 4 | the node that wrote it |
@@ -21,7 +22,8 @@ const HEAD_BYTES: usize = 14;
 pub enum FrameKind {
     Urgent,
     Lazy,
-    /// Asks for an echo by the same way, which is one relay or none. Any payload is a complaint that the sender has too few good links.
+    /// Asks for an echo with the same lane key. Any payload is a complaint that the sender has too few good links. Since format 27,
+    /// one that is relayed gets no echo: it only gives a relay something to refuse.
     Probe,
     Echo,
     /// Ends every packet, and holds the sender's condition and its reading of the common clock. Alone it is a keepalive, which tells
@@ -29,6 +31,8 @@ pub enum FrameKind {
     Heard,
     /// An urgent message that is never relayed. The receiver should not leave it for its next round.
     Replication,
+    /// Since format 27. A relay has no way to the node that the payload names.
+    NoWay,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +41,8 @@ pub struct FrameHeader {
     pub lane_key: u8,
     pub from: NodeId,
     pub to: NodeId,
+    #[borsh(skip)]
+    pub relays_left: u8,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -63,7 +69,7 @@ impl FrameKind {
 impl FrameHeader {
     /// For a frame of the mesh's own, which has no lane.
     pub fn signal(kind: FrameKind, from: NodeId, to: NodeId) -> Self {
-        Self { kind, lane_key: 0, from, to }
+        Self { kind, lane_key: 0, from, to, relays_left: 0 }
     }
 
     /// Appends a frame with the payload that `write` appends. Returns false, instead, if that is too long.
@@ -77,6 +83,7 @@ impl FrameHeader {
             return false;
         }
         bytes[start..start + 4].copy_from_slice(&(length as u32).to_le_bytes());
+        bytes[start + 3] = self.relays_left;
         true
     }
 }
@@ -85,9 +92,10 @@ impl FrameHeader {
 pub fn parse(bytes: &[u8], frames: &mut Vec<Frame>) -> Result<usize, BadFrame> {
     let mut end = 0;
     while let Some(head) = bytes.get(end..end + HEAD_BYTES) {
-        let (length, header) =
-            <(u32, FrameHeader)>::try_from_slice(head).map_err(|_| BadFrame::UnknownKind)?;
-        let length = length as usize;
+        let ([low, middle, high, relays_left], header) =
+            <([u8; 4], FrameHeader)>::try_from_slice(head).map_err(|_| BadFrame::UnknownKind)?;
+        let header = FrameHeader { relays_left, ..header };
+        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
         if length > MAX_MESSAGE_BYTES {
             return Err(BadFrame::TooLong(length));
         }
@@ -115,13 +123,12 @@ mod tests {
             FrameKind::Echo,
             FrameKind::Heard,
             FrameKind::Replication,
+            FrameKind::NoWay,
         ]);
-        let header = (kind, any::<(u8, u32, u32)>()).prop_map(|(kind, (lane_key, from, to))| FrameHeader {
-            kind,
-            lane_key,
-            from: NodeId(from),
-            to: NodeId(to),
-        });
+        let header =
+            (kind, any::<(u8, u32, u32, u8)>()).prop_map(|(kind, (lane_key, from, to, relays_left))| {
+                FrameHeader { kind, lane_key, from: NodeId(from), to: NodeId(to), relays_left }
+            });
         vec((header, vec(any::<u8>(), 0..40)), 1..12)
     }
 

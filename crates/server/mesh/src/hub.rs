@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -12,29 +12,33 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tollgate_pki::Identity;
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Teams};
 
 use crate::{
-    Grid, Handler, MeshConfig, MeshStats,
+    Handler, MeshConfig, MeshRouting, MeshStats,
     adaptive_timeout::AdaptiveTimeout,
     condition::Condition,
     frame::{FrameHeader, FrameKind},
     lifecycle::Dials,
     link::Link,
+    load::Load,
     pacer::{Class, Pacer, Taken},
     peer::{Flush, Peer},
     receive::Inbox,
-    relay::{ECHO_TIMEOUT, RoutingChooser},
-    timetable::CommonClock,
+    relay::ECHO_TIMEOUT,
+    timetable::{CommonClock, Stop},
 };
+
+/// The most nodes for which a way back is kept.
+const MAX_STRANGERS: usize = 1024;
 
 pub struct Hub {
     pub config: MeshConfig,
     pub identity: Identity,
     pub handler: Arc<dyn Handler>,
     pub inbox: Inbox,
-    pub chooser: RoutingChooser,
-    /// How long to wait for an echo through the relays before a direct link is dialled instead.
+    pub load: Load,
+    /// How long to wait for a relay's echo before going round it.
     pub echo_timeout: AdaptiveTimeout,
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
@@ -43,6 +47,8 @@ pub struct Hub {
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
+    /// For each unknown node whose message was relayed here, the link by which it came.
+    ways_back: Mutex<HashMap<NodeId, NodeId>>,
     pub pacer: Mutex<Pacer>,
     /// The outboxes being flushed. One thread flushes at a time, so that a link's messages stay in order.
     flushing: Mutex<Taken>,
@@ -52,15 +58,22 @@ pub struct Hub {
 }
 
 /// Copied when it changes, so that a batch reads it without a lock.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct PeerTable {
     /// The members, and any non-members that have dialled this node.
     pub peers: HashMap<NodeId, Arc<Peer>>,
-    /// The members only.
-    pub grid: Grid,
+    pub members: HashSet<NodeId>,
+    pub teams: Arc<Teams>,
+    /// Format 27 is in use. Before that a frame passes at most one relay, and no relay refuses one.
+    pub has_long_paths: bool,
 }
 
 impl PeerTable {
+    /// Whether any request could take a relay.
+    fn has_relays(&self) -> bool {
+        self.teams.rows() > 1 || self.teams.has_followers()
+    }
+
     fn enter(&mut self, node: NodeId, address: String) {
         self.peers.entry(node).or_insert_with(|| Arc::new(Peer::new(node))).set_address(address);
     }
@@ -78,14 +91,15 @@ impl Hub {
             identity,
             handler,
             inbox: Inbox::new(),
-            chooser: RoutingChooser::new(config.tuning),
+            load: Load::new(config.tuning.packets_per_s),
             echo_timeout: AdaptiveTimeout::new(ECHO_TIMEOUT),
             dials: Dials::new(),
             stats: Mutex::default(),
             condition: Mutex::default(),
             clock: CommonClock::default(),
             own_ip,
-            peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
+            peer_table: Mutex::default(),
+            ways_back: Mutex::default(),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
             flushing: Mutex::default(),
             wake_flusher: Notify::new(),
@@ -114,7 +128,43 @@ impl Hub {
     }
 
     pub fn stats(&self) -> MeshStats {
-        MeshStats { using_grid: self.chooser.using_grid(), ..*self.stats.lock() }
+        MeshStats { using_grid: self.uses_relays(&self.peer_table()), ..*self.stats.lock() }
+    }
+
+    /// Whether this node's own requests go through relays.
+    pub fn uses_relays(&self, table: &PeerTable) -> bool {
+        let routing = self.config.tuning.routing;
+        (routing == MeshRouting::Grid || routing == MeshRouting::Auto && self.load.is_busy())
+            && table.has_relays()
+    }
+
+    /// Takes up the beat or leaves it, and follows the common clock.
+    pub fn review_beat(&self) {
+        let (table, now) = (self.peer_table(), self.now());
+        let timetable = Stop::all_for(&table.teams).filter(|_| self.load.is_busy());
+        self.pacer.lock().keep_to(now, timetable.map(|stops| self.clock.timetable(stops)));
+    }
+
+    pub fn set_teams(&self, teams: Teams, has_long_paths: bool) {
+        let teams =
+            Arc::new(if self.config.tuning.routing == MeshRouting::Grid { teams.squared() } else { teams });
+        let mut current = self.peer_table.lock();
+        if (&current.teams, current.has_long_paths) != (&teams, has_long_paths) {
+            self.pacer.lock().set_place(&teams, self.config.node);
+            *current = Arc::new(PeerTable { teams, has_long_paths, ..PeerTable::clone(&current) });
+        }
+    }
+
+    pub fn note_way_back(&self, stranger: NodeId, link: NodeId) {
+        let mut ways = self.ways_back.lock();
+        if ways.len() >= MAX_STRANGERS {
+            ways.clear();
+        }
+        ways.insert(stranger, link);
+    }
+
+    pub fn way_back(&self, stranger: NodeId) -> Option<NodeId> {
+        self.ways_back.lock().get(&stranger).copied()
     }
 
     pub fn peer_table(&self) -> Arc<PeerTable> {
@@ -123,17 +173,18 @@ impl Hub {
 
     pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
         let addresses: Vec<_> = addresses.into_iter().collect();
-        let grid = Grid::new(addresses.iter().map(|(node, _)| *node));
+        let members = HashSet::from_iter(addresses.iter().map(|(node, _)| *node));
         let mut current = self.peer_table.lock();
         // A node that is not a member stays while a link or a dial holds it: it may be joining or leaving.
-        let kept =
-            current.peers.iter().filter(|(node, peer)| grid.contains(**node) || Arc::strong_count(peer) > 1);
-        let mut peer_table =
-            PeerTable { peers: kept.map(|(node, peer)| (*node, peer.clone())).collect(), grid };
+        let kept = current
+            .peers
+            .iter()
+            .filter(|(node, peer)| members.contains(*node) || Arc::strong_count(peer) > 1);
+        let peers = kept.map(|(node, peer)| (*node, peer.clone())).collect();
+        let mut peer_table = PeerTable { peers, members, teams: current.teams.clone(), ..**current };
         for (node, address) in addresses {
             peer_table.enter(node, address);
         }
-        self.pacer.lock().set_place(&peer_table.grid, self.config.node);
         *current = Arc::new(peer_table);
     }
 
@@ -141,7 +192,7 @@ impl Hub {
     /// member.
     pub fn meet(&self, node: NodeId, address: String) -> Arc<Peer> {
         let mut peer_table = self.peer_table.lock();
-        if !peer_table.grid.contains(node) {
+        if !peer_table.members.contains(&node) {
             Arc::make_mut(&mut peer_table).enter(node, address);
         }
         peer_table.peers[&node].clone()
@@ -205,7 +256,7 @@ impl Hub {
         if dropped > 0 {
             self.stats.lock().messages_dropped += dropped;
         }
-        self.chooser.review(now, &peer_table.grid);
+        self.load.review(now);
     }
 
     /// Writes one packet: these frames, this node's condition and its reading of the common clock.

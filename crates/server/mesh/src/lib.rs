@@ -8,8 +8,8 @@
 //! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
 //!   with certificates on both sides, and watched by its `keepalive`.
 //! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
-//! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
-//! - The busy nodes of a large grid keep their rounds to one `timetable`.
+//! - A node that is busy, by its `load`, sends its requests through the [`Teams`]' leaders, each of which is a `relay`.
+//! - Busy nodes keep their rounds to one `timetable`.
 //! - A node times `round_trips` to its partners, to learn whether its own link is bad.
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
@@ -25,13 +25,13 @@ mod condition;
 mod config;
 pub mod frame;
 mod gate;
-mod grid;
 mod handshake;
 mod handshake_thread;
 mod hub;
 mod keepalive;
 mod lifecycle;
 mod link;
+mod load;
 mod pacer;
 mod peer;
 mod port;
@@ -53,24 +53,22 @@ pub use caller::{Caller, call};
 pub use channel::{Channel, ChannelReader, Messages};
 pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
-pub use grid::Grid;
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use round::{FinishedTurn, Round};
 pub use round_trips::LinkFault;
 pub use stats::MeshStats;
-pub use timetable::{BEAT, Stop};
 use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
-use tollgate_topology::{Membership, NodeId, Slowness};
+use tollgate_topology::{ClusterFormat, Membership, NodeId, Slowness, Teams};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MeshMessage {
     pub from: NodeId,
     /// If true, no certificate proves `from`: only the relay asserts it.
     pub relayed: bool,
-    /// If true, it was sent as urgent and not to be relayed.
-    pub is_replication: bool,
+    /// If true, the lane should not leave it for its next round.
+    pub is_hurried: bool,
     pub lane_key: u8,
     /// The mesh stops reading while 64 MiB of payloads are alive, so a queue of messages needs no bound
     /// of its own. Decode a payload and drop it; never keep a slice of it.
@@ -121,13 +119,18 @@ impl Mesh {
         self.hub.set_addresses(addresses);
     }
 
+    /// Replaces the teams, by which requests are routed. Until the first call they all go directly.
+    pub fn set_teams(&self, teams: Teams, format: ClusterFormat) {
+        self.hub.set_teams(teams, format.uses(27));
+    }
+
     /// The addresses of the nodes that have dialled this one, and are not in its address book.
     pub fn newcomers(&self) -> Vec<String> {
         let table = self.hub.peer_table();
         table
             .peers
             .values()
-            .filter(|peer| !table.grid.contains(peer.node))
+            .filter(|peer| !table.members.contains(&peer.node))
             .map(|peer| peer.address())
             .collect()
     }
@@ -157,7 +160,7 @@ impl Mesh {
         self.hub.pacer.lock().note_entries();
     }
 
-    /// Says that entries have just committed. Their replies go with the next flush of replication, if the budget has room.
+    /// Says that entries have just committed. Their replies may go with the next flush of replication.
     pub fn note_commit(&self) {
         self.hub.pacer.lock().note_commit();
     }
@@ -175,7 +178,8 @@ impl Mesh {
     /// Sets how long this node waits for a processor. Returns whether that makes it starved, which only a node on the grid can be.
     pub fn set_lateness(&self, lateness: Slowness) -> bool {
         let table = self.hub.peer_table();
-        let is_starved = self.hub.chooser.using_grid()
+        let is_starved = table.teams.rows() > 1
+            && self.hub.uses_relays(&table)
             && condition::is_starved(
                 self.hub.now(),
                 lateness,
@@ -208,23 +212,18 @@ impl Mesh {
         )
     }
 
-    /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.
-    pub fn set_lane_wait(&self, wait: Slowness, is_crowded: bool) {
+    /// Sets how long input waits for a lane, which packets add to the slowness.
+    ///
+    /// Call it often, since the node then takes up the beat or leaves it, and follows the common clock.
+    pub fn set_lane_wait(&self, wait: Slowness) {
         self.hub.condition.lock().lane_wait = wait;
-        self.hub.chooser.set_pressed(is_crowded || self.hub.condition.lock().is_starved);
-        self.hub.pacer.lock().set_frugal(is_crowded && self.hub.chooser.using_grid());
+        self.hub.review_beat();
     }
 
-    /// A node that `is_busy` on a large grid keeps to its timetable. Call it often, since that also follows the common clock.
-    pub fn set_busy(&self, is_busy: bool) {
-        let timetable = (is_busy && self.hub.chooser.using_grid()).then(|| self.hub.clock.timetable());
-        self.hub.pacer.lock().keep_to(self.hub.now(), timetable);
-    }
-
-    /// When this stop next comes, if the node keeps to the timetable.
-    pub fn next_stop(&self, stop: Stop, after: Instant) -> Option<Instant> {
-        let (started, timetable) = (self.hub.started.into_std(), self.hub.pacer.lock().timetable()?);
-        Some(started + timetable.next(stop, after.saturating_duration_since(started)))
+    /// When the node next makes entries, if it keeps to the timetable.
+    pub fn next_entries(&self, after: Instant) -> Option<Instant> {
+        let started = self.hub.started.into_std();
+        Some(started + self.hub.pacer.lock().next_entries(after.saturating_duration_since(started))?)
     }
 
     /// Whether a direct link to this node is up.

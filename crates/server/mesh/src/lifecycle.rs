@@ -136,8 +136,11 @@ impl Hub {
             }
             let spare = !peer.has_chosen(link);
             // If probes are slow, keepalives are too, and replacing the link would only be slower.
-            let adaptive_timeout =
-                if self.chooser.using_grid() { 2 * self.echo_timeout.limit() } else { Duration::ZERO };
+            let adaptive_timeout = if self.uses_relays(&self.peer_table()) {
+                2 * self.echo_timeout.limit()
+            } else {
+                Duration::ZERO
+            };
             let finding = link.keepalive.lock().tick(spare, adaptive_timeout);
             match finding {
                 KeepaliveVerdict::Fine => {}

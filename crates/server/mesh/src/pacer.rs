@@ -7,31 +7,27 @@
 //! Lanes [join](crate::Round) a round, make their messages when it is due, and send it themselves. The flusher
 //! sends the rounds that no lane has joined, which carry relayed messages, and those that a lane is late for.
 //!
-//! Where rounds would be long anyway, a [timetable](crate::timetable) takes the place of the budget.
+//! On a busy node of a team or of a grid, a [timetable](crate::timetable) takes the place of the budget.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    sync::Arc,
     time::Duration,
 };
 
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Teams};
 
-use crate::Grid;
-use crate::timetable::{Stop, Timetable};
+use crate::timetable::{BEAT, Stop, Timetable};
 
-/// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to grid routing.
+/// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to relays.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// A turn has a fixed cost too: wake-ups, an entry for each shard, and a sync at every replica. So on a node with few
 /// links, a round costs this many times the length of its longest turn, up to a limit.
 const TURNS_PER_ROUND: u32 = 16;
 const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(8);
-/// While a node is [frugal](Pacer::set_frugal), its rounds get this share of the budget. Its marks and responses take about the rest.
-const FRUGAL_SHARE: f64 = 2.0 / 3.0;
 /// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
 const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
-/// A round has about this many packets of entries and acknowledgements.
-const REPLICATION_PACKETS: u32 = 4;
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
@@ -51,11 +47,38 @@ pub enum Class {
 /// The outboxes to flush, the most pressing first.
 pub type Taken = Vec<(Class, NodeId)>;
 
-/// When a node that keeps to the timetable next writes to its row, and to all its other links.
+/// When a node that keeps to the timetable next writes at each of its [two stops](Seat::stops).
 struct Departures {
     timetable: Timetable,
-    row: Now,
-    column: Now,
+    due: [Now; 2],
+}
+
+/// Where the node is among the teams.
+#[derive(Default)]
+struct Seat {
+    teams: Arc<Teams>,
+    /// That of a hub. It is `None` on a follower.
+    hub: Option<NodeId>,
+}
+
+impl Seat {
+    /// The stops at which this node writes. They may be the same.
+    fn stops(&self) -> [Stop; 2] {
+        match self.hub {
+            None => [Stop::Team; 2],
+            Some(_) if self.teams.rows() > 1 => [Stop::Row, Stop::Column],
+            Some(_) => [Stop::Row; 2],
+        }
+    }
+
+    fn is_in_row(&self, node: NodeId) -> bool {
+        let row = |node| Some(self.teams.place_of(node)?.row);
+        self.hub.and_then(row) == row(node)
+    }
+
+    fn leads(&self, node: NodeId) -> bool {
+        self.hub.is_some() && self.teams.hub_of(node) == self.hub
+    }
 }
 
 #[derive(Default)]
@@ -70,12 +93,8 @@ pub struct Pacer {
     longest_turn: Duration,
     has_entries: bool,
     has_committed: bool,
-    is_frugal: bool,
     departures: Option<Departures>,
-    /// The members in this node's row of the grid.
-    row: Vec<NodeId>,
-    /// The grid has so many links that a frugal round lasts longer than a beat.
-    has_long_rounds: bool,
+    seat: Seat,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -104,26 +123,24 @@ impl Pacer {
         assert!(self.joined.insert(lane), "a lane takes one turn at a time");
     }
 
-    /// A node on a grid has many links. If its lanes are crowded too, longer rounds save more waiting for a core than they add.
-    pub fn set_frugal(&mut self, is_frugal: bool) {
-        self.is_frugal = is_frugal;
+    pub fn set_place(&mut self, teams: &Arc<Teams>, node: NodeId) {
+        let hub = teams.hub_of(node).is_none_or(|hub| hub == node).then_some(node);
+        self.seat = Seat { teams: teams.clone(), hub };
     }
 
-    pub fn set_place(&mut self, grid: &Grid, node: NodeId) {
-        let packets = grid.links_per_node() as u32 + REPLICATION_PACKETS;
-        self.has_long_rounds = (self.packet_cost * packets).div_f64(FRUGAL_SHARE) > LONGEST_ROUND_FOR_TURN;
-        self.row = grid.row_of(node).to_vec();
-    }
-
-    /// The timetable is ignored unless rounds are long.
     pub fn keep_to(&mut self, now: Now, timetable: Option<Timetable>) {
-        let (row, column) = self.departures.as_ref().map_or((now, now), |it| (it.row, it.column));
-        self.departures =
-            timetable.filter(|_| self.has_long_rounds).map(|timetable| Departures { timetable, row, column });
+        let due = self.departures.as_ref().map_or([now; 2], |it| it.due);
+        self.departures = timetable.map(|timetable| Departures { timetable, due });
     }
 
-    pub fn timetable(&self) -> Option<Timetable> {
-        self.departures.as_ref().map(|it| it.timetable)
+    pub fn is_follower_on_beat(&self) -> bool {
+        self.departures.is_some() && self.seat.hub.is_none()
+    }
+
+    /// When a node that keeps to the timetable next makes entries. A follower that leads some group makes them in its one round.
+    pub fn next_entries(&self, after: Now) -> Option<Now> {
+        let stop = if self.seat.hub.is_some() { Stop::Entries } else { Stop::Team };
+        Some(self.departures.as_ref()?.timetable.next(stop, after))
     }
 
     pub fn note_entries(&mut self) {
@@ -163,23 +180,24 @@ impl Pacer {
 
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
-        if let Some(Departures { timetable, row, column }) = &mut self.departures {
+        if let Some(Departures { timetable, due }) = &mut self.departures {
             // A node that is late makes up for both stops at once.
-            let (is_row_due, is_column_due) = (*row <= now, *column <= now);
-            (*row, *column) = (timetable.next(Stop::Row, now), timetable.next(Stop::Column, now));
-            (self.paid, self.last_cost) = (*row.min(column), row.abs_diff(*column));
-            self.take(taken, |class, wanted, is_in_row| {
-                let is_due = if is_in_row { is_row_due } else { is_column_due };
+            let [is_row_due, is_column_due] = due.map(|it| it <= now);
+            *due = self.seat.stops().map(|stop| timetable.next(stop, now));
+            let [first, second] = *due;
+            self.paid = first.min(second);
+            self.last_cost = if first == second { BEAT } else { first.abs_diff(second) };
+            self.take(taken, |seat, node, class, wanted| {
+                let is_due =
+                    seat.leads(node) || if seat.is_in_row(node) { is_row_due } else { is_column_due };
                 class == Class::Replication || (is_due && wanted <= now + LAZY_SLACK)
             });
             (self.unpaid_packets, self.longest_turn) = Default::default();
         } else if self.due().is_some_and(|due| due <= now) {
-            self.take(taken, |_, wanted, _| wanted <= now + LAZY_SLACK);
+            self.take(taken, |_, _, _, wanted| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
-            let (share, longest_for_turn) =
-                if self.is_frugal { (FRUGAL_SHARE, LONGEST_ROUND) } else { (1.0, LONGEST_ROUND_FOR_TURN) };
-            let for_packets = (self.packet_cost * mem::take(&mut self.unpaid_packets)).div_f64(share);
-            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(longest_for_turn);
+            let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
+            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
             let for_entries =
                 if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
@@ -195,22 +213,35 @@ impl Pacer {
         }
     }
 
-    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off. After a
-    /// commit it takes those of requests too, if the round is paced by its turns or entries and so has packets to spare.
-    pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
-        let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
-        let has_room =
-            self.departures.is_none() && self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES);
-        let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
-        self.take(taken, |class, _, _| class >= least);
+    /// Takes the outboxes of replication ahead of their round, and a leader's replies to its followers. That round pays for them, so
+    /// they cannot put it off. After a commit it may take those of all requests too.
+    pub fn take_replication(&mut self, now: Now, taken: &mut Taken) {
+        let takes_all = self.has_committed && self.may_hurry_replies(now);
+        self.take(taken, |seat, node, class, _| {
+            class == Class::Replication || class == Class::Request && (takes_all || seat.leads(node))
+        });
     }
 
-    /// `goes` gets an outbox's class, when it wants to go, and whether its peer is in this row.
-    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now, bool) -> bool) {
+    fn may_hurry_replies(&self, now: Now) -> bool {
+        match &self.departures {
+            // Grants that have missed their stop can still be in this beat's entries, if they need no corner.
+            Some(Departures { timetable, .. }) => {
+                self.seat.stops() == [Stop::Row; 2]
+                    && timetable.next(Stop::Entries, now) < timetable.next(Stop::Row, now)
+            }
+            // A round that is paced by its turns or entries has packets to spare.
+            None => {
+                let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
+                self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES)
+            }
+        }
+    }
+
+    /// `goes` gets an outbox's peer, its class, and when it wants to go.
+    fn take(&mut self, taken: &mut Taken, goes: impl Fn(&Seat, NodeId, Class, Now) -> bool) {
         self.has_committed = false;
-        let going = self
-            .waiting
-            .extract_if(.., |node, &mut (class, wanted)| goes(class, wanted, self.row.contains(node)));
+        let going =
+            self.waiting.extract_if(.., |&node, &mut (class, wanted)| goes(&self.seat, node, class, wanted));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));
         self.unpaid_packets += taken.len() as u32;
@@ -234,7 +265,10 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_topology::Team;
+
     use super::*;
+    use crate::timetable::CommonClock;
 
     const START: Now = Duration::from_secs(1);
     const STEP: Duration = Duration::from_micros(100);
@@ -302,18 +336,6 @@ mod tests {
     }
 
     #[test]
-    fn a_frugal_node_has_longer_rounds() {
-        let round_ms = |is_frugal| {
-            let mut pacer = Pacer { paid: START, ..Pacer::new(2_000) };
-            pacer.set_frugal(is_frugal);
-            (0..12).for_each(|node| pacer.add(START, NodeId(node), Class::Request));
-            flushed(&mut pacer, START);
-            (pacer.turn_due(0) - START).as_millis()
-        };
-        assert_eq!([false, true].map(round_ms), [6, 9]);
-    }
-
-    #[test]
     fn a_commit_sends_its_replies_early_only_with_budget_to_spare() {
         for (links, early) in [(4, 4), (14, 0)] {
             let (mut pacer, mut taken) = (Pacer { paid: START, ..Pacer::new(3_000) }, Vec::new());
@@ -354,46 +376,69 @@ mod tests {
         }
     }
 
-    /// Node 0 of a grid, whose next stop is that of its row. Node 1 is in that row, and node 6 in its column.
-    fn on_timetable() -> (Pacer, Now) {
-        let (mut pacer, timetable) = (Pacer::new(3_000), Timetable::default());
-        let now = timetable.next(Stop::Column, START);
-        pacer.set_place(&Grid::new((0..54).map(NodeId)), NodeId(0));
+    /// `count` teams of `size` nodes, each led by its first.
+    fn teams(count: u32, size: u32) -> Arc<Teams> {
+        let team = |it| Team {
+            leader: NodeId(it * size),
+            followers: (1..size).map(|nth| NodeId(it * size + nth)).collect(),
+        };
+        Arc::new(Teams::of((0..count).map(team).collect()))
+    }
+
+    /// A node that has just made its entries.
+    fn on_timetable(teams: &Arc<Teams>, node: u32) -> (Pacer, Timetable, Now) {
+        let (mut pacer, timetable) =
+            (Pacer::new(3_000), CommonClock::default().timetable(Stop::all_for(teams).unwrap()));
+        let now = timetable.next(Stop::Entries, START);
+        pacer.set_place(teams, NodeId(node));
         pacer.keep_to(now, Some(timetable));
         pacer.take_prepared_round(now, &mut Vec::new());
-        (pacer, now)
+        (pacer, timetable, now)
     }
 
     #[test]
-    fn on_a_timetable_rows_and_columns_take_turns() {
-        let ((mut pacer, mut now), timetable) = (on_timetable(), Timetable::default());
-        for (stop, node) in [(Stop::Row, 1), (Stop::Column, 6)].repeat(2) {
-            [1, 6].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
-            now = timetable.next(stop, now);
-            assert_eq!(flushed(&mut pacer, now - STEP), []);
-            assert_eq!(flushed(&mut pacer, now), [(Class::Request, NodeId(node))]);
+    fn on_a_timetable_followers_rows_and_columns_take_turns() {
+        for (teams, node, stops) in [
+            (teams(54, 1), 0, vec![(Stop::Row, 1), (Stop::Column, 6)]),
+            (teams(54, 3), 0, vec![(Stop::Row, 3), (Stop::Column, 18)]),
+            (teams(18, 3), 0, vec![(Stop::Row, 51)]),
+            (teams(18, 3), 1, vec![(Stop::Team, 0)]),
+        ] {
+            let (mut pacer, timetable, mut now) = on_timetable(&teams, node);
+            for (stop, peer) in stops.repeat(2) {
+                stops.iter().for_each(|&(_, it)| pacer.add(now, NodeId(it), Class::Request));
+                now = timetable.next(stop, now);
+                assert_eq!(flushed(&mut pacer, now - STEP), []);
+                assert_eq!(flushed(&mut pacer, now), [(Class::Request, NodeId(peer))]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_commit_tells_the_team_at_once_and_other_hubs_if_it_has_missed_their_stop() {
+        for (stop, told) in [(Stop::Team, vec![1]), (Stop::Row, vec![3, 1])] {
+            let ((mut pacer, timetable, now), mut taken) = (on_timetable(&teams(3, 3), 0), Vec::new());
+            let now = timetable.next(stop, now) + STEP;
+            [1, 3].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
+            pacer.note_commit();
+            pacer.take_replication(now, &mut taken);
+            assert_eq!(Vec::from_iter(taken.iter().map(|(_, node)| node.0)), told);
         }
     }
 
     #[test]
     fn nothing_is_left_behind_by_a_node_that_is_late_or_leaves_the_timetable() {
-        for timetable in [Some(Timetable::default()), None] {
-            let (mut pacer, now) = on_timetable();
+        for stays in [true, false] {
+            let (mut pacer, timetable, now) = on_timetable(&teams(54, 1), 0);
             [1, 6, 99].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
-            pacer.keep_to(now, timetable);
-            assert_eq!(flushed(&mut pacer, now + crate::BEAT).len(), 3);
+            pacer.keep_to(now, stays.then_some(timetable));
+            assert_eq!(flushed(&mut pacer, now + BEAT).len(), 3);
         }
     }
 
     #[test]
-    fn a_node_whose_rounds_are_short_keeps_to_no_timetable() {
-        let keeps = [(54, 3_000), (54, 6_000), (18, 3_000)].map(|(nodes, packets_per_s)| {
-            let mut pacer = Pacer::new(packets_per_s);
-            pacer.set_place(&Grid::new((0..nodes).map(NodeId)), NodeId(0));
-            pacer.keep_to(START, Some(Timetable::default()));
-            pacer.timetable().is_some()
-        });
-        assert_eq!(keeps, [true, false, false]);
+    fn a_few_nodes_that_share_the_leading_keep_to_no_timetable() {
+        assert_eq!(Stop::all_for(&teams(18, 1)), None);
     }
 
     #[test]

@@ -8,8 +8,8 @@ use tollgate_flow::{LinkQueue, LinkTraffic};
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
-    condition::Condition, frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths,
-    round_trips::RoundTrips,
+    condition::Condition, frame::FrameHeader, handshake::STEP_WITHIN, link::Link, load::DirectRound,
+    pacer::Class, relay::Hop, round_trips::RoundTrips,
 };
 
 /// An outbox takes no further message once it holds this much.
@@ -26,7 +26,8 @@ const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 
 pub struct Peer {
     pub node: NodeId,
-    pub paths: Paths,
+    pub hop: Mutex<Hop>,
+    pub direct_round: DirectRound,
     pub round_trips: Mutex<RoundTrips>,
     /// What the peer said of itself in its last packet, and when that came.
     condition: Mutex<(Condition, Now)>,
@@ -81,7 +82,8 @@ impl Peer {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
-            paths: Paths::default(),
+            hop: Mutex::default(),
+            direct_round: DirectRound::default(),
             round_trips: Mutex::default(),
             condition: Mutex::default(),
             state: Mutex::default(),

@@ -12,6 +12,7 @@ use tollgate_topology::NodeId;
 
 use crate::{
     MeshMessage, SendBatch,
+    batch::HOP_PROBE,
     frame::{self, Frame, FrameKind},
     handshake::invalid,
     hub::Hub,
@@ -95,40 +96,53 @@ fn sort(
     messages: &mut Vec<MeshMessage>,
 ) {
     let mut batch = SendBatch::new(hub);
+    // A follower on the beat has only one round in it, and its clients should not wait for that.
+    let hurries_replies = hub.pacer.lock().is_follower_on_beat();
     for Frame { header, payload } in frames {
         let (from, lane_key) = (header.from, header.lane_key);
-        if header.to != hub.config.node {
-            // A frame is relayed only if it came straight from its sender, so that it never takes a second
-            // relay.
-            if from == peer {
-                batch.relay(header, &burst[payload]);
-            }
+        // Passing on a frame in this node's own name would make it look as if it had come directly.
+        if from == hub.config.node {
             continue;
+        }
+        if batch.peer(from).is_none() {
+            hub.note_way_back(from, peer);
+        }
+        if header.to != hub.config.node {
+            batch.relay(peer, header, &burst[payload]);
+            continue;
+        }
+        if header.kind == FrameKind::Replication {
+            hub.load.count_bytes(payload.len());
         }
         match (header.kind, batch.peer(from)) {
             (FrameKind::Urgent | FrameKind::Lazy | FrameKind::Replication, _) => {
                 messages.push(MeshMessage {
                     from,
                     relayed: from != peer,
-                    is_replication: header.kind == FrameKind::Replication,
+                    is_hurried: header.kind == FrameKind::Replication
+                        || hurries_replies && header.kind == FrameKind::Urgent,
                     lane_key,
                     payload: burst.slice(payload),
                 });
             }
-            (FrameKind::Probe, Some(writer)) => {
+            (FrameKind::Probe, Some(writer)) if from == peer || !batch.has_long_paths() => {
                 if !payload.is_empty() {
                     writer.round_trips.lock().hear_complaint(hub.now());
                 }
-                batch.signal(FrameKind::Echo, peer, from)
+                batch.echo(peer, header)
             }
             (FrameKind::Echo, Some(writer)) if from == peer => {
-                let own = Duration::from(hub.condition.lock().lateness);
-                let lateness = own + Duration::from(writer.condition().lateness);
-                writer.round_trips.lock().echoed(hub.now(), lateness);
+                let silence = writer.hop.lock().echoed(hub.now());
+                silence.into_iter().for_each(|it| hub.echo_timeout.note(it));
+                if lane_key != HOP_PROBE {
+                    let own = Duration::from(hub.condition.lock().lateness);
+                    let lateness = own + Duration::from(writer.condition().lateness);
+                    writer.round_trips.lock().echoed(hub.now(), lateness);
+                }
             }
-            (FrameKind::Echo, Some(writer)) => {
-                if let Some(silence) = writer.paths.echoed(hub.now(), peer) {
-                    hub.echo_timeout.note(silence);
+            (FrameKind::NoWay, Some(writer)) if from == peer => {
+                if let Some(to) = borsh::from_slice(&burst[payload]).ok().and_then(|it| batch.peer(it)) {
+                    writer.hop.lock().note_refusal(hub.now(), to.node);
                 }
             }
             (FrameKind::Heard, Some(writer)) if from == peer => {
@@ -137,9 +151,7 @@ fn sort(
                 writer.hear(now, condition);
                 hub.clock.hear(now, reading_us);
             }
-            // A probe from an unknown node gets no echo, since we could not reply to its requests. It will
-            // then dial us directly, and so tell us its address.
-            (FrameKind::Probe | FrameKind::Echo, None) | (FrameKind::Heard, _) => {}
+            (FrameKind::Probe | FrameKind::Echo | FrameKind::NoWay | FrameKind::Heard, _) => {}
         }
     }
 }

@@ -1,245 +1,180 @@
-//! Decides whether to use grid routing, and probes which relays work.
+//! Which relays a request passes, and whether they work.
+//!
+//! ```text
+//! follower ─▶ its hub ─▶ a corner's hub ─▶ the destination's hub ─▶ destination
+//! ```
+//!
+//! Each node chooses only the next hop, by its own view of the teams, and skips a stage that does not work. Views differ, so a frame
+//! says how many more relays it may pass.
+//!
+//! A node probes only its own links, and only while messages use them. A relay that cannot go on says so to the node before it, which
+//! then tries its other ways. So the failure of any hop reaches the sender, whose last way is a direct link.
 
-use std::{
-    ops::RangeInclusive,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use parking_lot::Mutex;
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{NodeId, Now, Teams};
 
-use crate::{Grid, MeshRouting, MeshTuning, handshake::STEP_WITHIN};
+use crate::handshake::STEP_WITHIN;
 
-/// Together, these two are the longest that messages go on being sent through a dead relay.
+/// The sender's hub, a corner, and the destination's hub.
+pub const MOST_RELAYS: u8 = 3;
+/// Together, these two are the longest that messages go on being sent to a dead corner while the other works.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
-/// The bounds of the adaptive timeout after which a destination is dialled directly. It is short only while
-/// other echoes are prompt.
+/// The bounds of the adaptive timeout after which a silent link's whole stage is skipped. It is short only while other echoes are
+/// prompt, since a cluster that is merely slow would only be slowed further by N² direct dials.
 pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
-/// The two routes are compared by the packets that they would need in rounds of this length.
-const SLOWEST_ROUND: Duration = Duration::from_millis(5);
-/// Direct links may use this share of the packet budget for requests. Replication needs the rest.
-const REQUESTS_SHARE: f64 = 0.5;
-const LOAD_WINDOW: Duration = Duration::from_millis(500);
-/// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
-const MARGIN: f64 = 1.25;
-/// A node that relays much has busy grid links whatever it sends itself. So this many relayed messages count as one direct packet.
-/// Under an even load a node relays fewer for each, and so nodes do not keep each other on the grid.
-const RELAYED_PER_PACKET: u64 = 3;
+/// A relay is trusted with a destination again once it has not refused it for this long.
+const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 
-/// The two relayed paths to one destination. They are probed end to end, and only while messages use them, so
-/// it makes no difference whether the relay or one of its links is at fault.
-#[derive(Default)]
-pub struct Paths {
-    corners: Mutex<[Option<RelayPath>; 2]>,
-    /// The last round in which a direct link would have been flushed.
-    round: AtomicU64,
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    OwnHub,
+    Corner,
+    LastHub,
 }
 
-struct RelayPath {
-    relay: NodeId,
+/// The relays that could come next on the way from `me` to `to`, in the order of the path.
+pub fn stages(teams: &Teams, me: NodeId, to: NodeId) -> [(Stage, [Option<NodeId>; 2]); 3] {
+    let hubs = teams.hub_of(me).zip(teams.hub_of(to)).filter(|(own, last)| own != last);
+    [
+        (Stage::OwnHub, [hubs.map(|(own, _)| own).filter(|&own| own != me), None]),
+        (Stage::Corner, teams.corners(me, to)),
+        (Stage::LastHub, [hubs.map(|(_, last)| last).filter(|&last| last != to), None]),
+    ]
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Good,
+    /// An echo is late, but the cluster may be slow or the link still in its handshake.
+    Doubtful,
+    Dead,
+}
+
+/// What is known of one link as a hop of relayed messages. It is trusted until it fails.
+#[derive(Default)]
+pub struct Hop {
     next_probe: Now,
     /// When the oldest probe since the last echo was sent.
     unanswered: Option<Now>,
     has_echoed: bool,
+    /// The destinations to which the peer has no way. They are all nodes that this one knows.
+    refusals: BTreeMap<NodeId, Refusal>,
 }
 
-pub struct PathHealth {
-    pub works: bool,
-    /// How long a probe has gone without an echo.
-    pub silence: Duration,
-    /// The path has never returned an echo, but its links may still be in their handshakes.
-    pub is_new: bool,
-    /// If true, the caller must send a probe.
-    pub wants_probe: bool,
+struct Refusal {
+    until: Now,
+    next_probe: Now,
 }
 
-impl Paths {
-    /// Looks at the first or second corner, on behalf of a message. A corner is trusted until it fails.
-    pub fn check(&self, now: Now, rank: usize, relay: NodeId) -> PathHealth {
-        let slot = &mut self.corners.lock()[rank];
-        slot.take_if(|corner| corner.relay != relay);
-        let corner =
-            slot.get_or_insert(RelayPath { relay, next_probe: now, unanswered: None, has_echoed: false });
-        let wants_probe = corner.next_probe <= now;
+impl Hop {
+    /// Looks at the link on behalf of a message. If the flag is set, the caller must probe the link.
+    pub fn check(&mut self, now: Now, echo_timeout: impl FnOnce() -> Duration) -> (Health, bool) {
+        let wants_probe = is_due(&mut self.next_probe, now);
         if wants_probe {
-            corner.next_probe = now + PROBE_EVERY;
-            corner.unanswered.get_or_insert(now);
+            self.unanswered.get_or_insert(now);
         }
-        let silence = corner.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since));
-        PathHealth {
-            works: silence < ECHO_WITHIN,
-            silence,
-            is_new: !corner.has_echoed && silence < STEP_WITHIN,
-            wants_probe,
-        }
+        let health = match self.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since)) {
+            silence if silence < ECHO_WITHIN => Health::Good,
+            silence if !self.has_echoed && silence < STEP_WITHIN || silence < echo_timeout() => {
+                Health::Doubtful
+            }
+            _ => Health::Dead,
+        };
+        (health, wants_probe)
     }
 
     /// Returns the silence that this ends, if any.
-    pub fn echoed(&self, now: Now, relay: NodeId) -> Option<Duration> {
-        let mut corners = self.corners.lock();
-        let corner = corners.iter_mut().flatten().find(|corner| corner.relay == relay)?;
-        let silence = now.saturating_sub(corner.unanswered.take()?);
-        corner.has_echoed = true;
-        Some(silence)
+    pub fn echoed(&mut self, now: Now) -> Option<Duration> {
+        let since = self.unanswered.take()?;
+        self.has_echoed = true;
+        Some(now.saturating_sub(since))
+    }
+
+    pub fn note_refusal(&mut self, now: Now, to: NodeId) {
+        self.refusals.retain(|_, it| now < it.until);
+        let until = now + REFUSAL_LASTS;
+        self.refusals.entry(to).or_insert(Refusal { until, next_probe: now }).until = until;
+    }
+
+    /// `None` unless the peer has no way to `to`. If it is true, the caller must send a probe that way, for the peer to refuse in
+    /// place of a message.
+    pub fn check_refusal(&mut self, now: Now, to: NodeId) -> Option<bool> {
+        let refusal = self.refusals.get_mut(&to).filter(|it| now < it.until)?;
+        Some(is_due(&mut refusal.next_probe, now))
     }
 }
 
-/// Chooses between direct links and the grid, by what direct links cost or would cost.
-pub struct RoutingChooser {
-    tuning: MeshTuning,
-    using_grid: AtomicBool,
-    is_pressed: AtomicBool,
-    window_start: Mutex<Now>,
-    /// What this node's own requests need in this window, if they go direct in the slowest rounds.
-    direct_packets: AtomicU64,
-    relayed_messages: AtomicU64,
-}
-
-impl RoutingChooser {
-    pub fn new(tuning: MeshTuning) -> Self {
-        Self {
-            tuning,
-            using_grid: AtomicBool::new(tuning.routing == MeshRouting::Grid),
-            is_pressed: AtomicBool::new(false),
-            window_start: Mutex::default(),
-            direct_packets: AtomicU64::new(0),
-            relayed_messages: AtomicU64::new(0),
-        }
+fn is_due(next_probe: &mut Now, now: Now) -> bool {
+    let is_due = *next_probe <= now;
+    if is_due {
+        *next_probe = now + PROBE_EVERY;
     }
-
-    pub fn using_grid(&self) -> bool {
-        self.using_grid.load(Relaxed)
-    }
-
-    /// A node that is short of processor time takes few turns, and so seems to need few packets. But direct links would add dozens to
-    /// each turn, so it stays on the grid.
-    pub fn set_pressed(&self, is_pressed: bool) {
-        self.is_pressed.store(is_pressed, Relaxed);
-    }
-
-    /// Notes a message that may be relayed.
-    pub fn count(&self, now: Now, destination: &Paths) {
-        let round = now.as_micros() as u64 / SLOWEST_ROUND.as_micros() as u64;
-        if destination.round.load(Relaxed) < round {
-            destination.round.store(round, Relaxed);
-            self.direct_packets.fetch_add(1, Relaxed);
-        }
-    }
-
-    pub fn count_relayed(&self, messages: u64) {
-        self.relayed_messages.fetch_add(messages, Relaxed);
-    }
-
-    /// Chooses afresh, if a window has ended.
-    pub fn review(&self, now: Now, grid: &Grid) {
-        let mut start = self.window_start.lock();
-        if self.tuning.routing != MeshRouting::Auto || now < *start + LOAD_WINDOW {
-            return;
-        }
-        let for_others = self.relayed_messages.swap(0, Relaxed) / RELAYED_PER_PACKET;
-        let direct_per_s =
-            self.direct_packets.swap(0, Relaxed).max(for_others) as f64 / (now - *start).as_secs_f64();
-        *start = now;
-        let to_beat =
-            grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
-        let using_grid = match self.using_grid() {
-            true => direct_per_s > to_beat || self.is_pressed.load(Relaxed),
-            false => direct_per_s > to_beat * MARGIN,
-        };
-        if self.using_grid.swap(using_grid, Relaxed) != using_grid {
-            tracing::info!(using_grid, direct_per_s = direct_per_s.round(), "requests change their route");
-        }
-    }
-}
-
-/// The packets that the grid needs if all nodes are as busy as this one: each direct packet becomes two
-/// hops, which fall at random into the rounds of the grid's links and share a packet when they meet.
-fn grid_per_s(direct_per_s: f64, grid: &Grid) -> f64 {
-    let rounds_per_s = grid.links_per_node().max(1) as f64 / SLOWEST_ROUND.as_secs_f64();
-    rounds_per_s * (1.0 - (-2.0 * direct_per_s / rounds_per_s).exp())
+    is_due
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use tollgate_topology::Team;
+
     use super::*;
 
     #[test]
-    fn a_silent_corner_is_avoided_until_it_echoes() {
-        let (paths, relay) = (Paths::default(), NodeId(2));
-        let check = |ms, relay| {
-            let health = paths.check(Duration::from_millis(ms), 0, relay);
-            (health.works, health.wants_probe)
-        };
-        assert_eq!(check(0, relay), (true, true));
-        paths.echoed(Now::ZERO, relay);
-        assert_eq!(check(99, relay), (true, false));
-        assert_eq!(check(100, relay), (true, true));
-        assert_eq!(check(299, relay), (true, true));
-        assert_eq!(check(300, relay), (false, false));
-        assert_eq!(check(400, relay), (false, true));
-        paths.echoed(Duration::from_millis(401), relay);
-        assert_eq!(check(401, relay), (true, false));
-        assert_eq!(check(402, NodeId(3)), (true, true), "the grid has changed");
+    fn a_silent_link_is_avoided_until_it_echoes() {
+        let mut hop = Hop::default();
+        let check = |hop: &mut Hop, ms| hop.check(Now::from_millis(ms), || Duration::from_millis(300));
+        assert_eq!(check(&mut hop, 0), (Health::Good, true));
+        hop.echoed(Now::ZERO);
+        assert_eq!(check(&mut hop, 99), (Health::Good, false));
+        assert_eq!(check(&mut hop, 100), (Health::Good, true));
+        assert_eq!(check(&mut hop, 299), (Health::Good, true));
+        assert_eq!(check(&mut hop, 300), (Health::Doubtful, false));
+        assert_eq!(check(&mut hop, 400), (Health::Dead, true));
+        hop.echoed(Now::from_millis(401));
+        assert_eq!(check(&mut hop, 401), (Health::Good, false));
     }
 
     #[test]
-    fn a_corner_is_new_until_it_echoes_or_has_had_time_to_dial() {
-        let paths = Paths::default();
-        let is_new = |now, rank| paths.check(now, rank, NodeId(rank as u32)).is_new;
-        assert!(is_new(Now::ZERO, 0) && is_new(Now::ZERO, 1));
-        paths.echoed(Now::ZERO, NodeId(0));
-        assert!(!is_new(ECHO_WITHIN, 0) && is_new(ECHO_WITHIN, 1));
-        assert!(!is_new(STEP_WITHIN, 1));
+    fn a_new_link_has_time_to_dial() {
+        let mut hop = Hop::default();
+        let health = [Now::ZERO, ECHO_WITHIN, STEP_WITHIN].map(|now| hop.check(now, || ECHO_WITHIN).0);
+        assert_eq!(health, [Health::Good, Health::Doubtful, Health::Dead]);
     }
 
-    /// The choice after each second of requests, spread evenly over the nodes.
-    fn choices<const N: usize>(nodes: u32, requests_per_s: [u32; N]) -> [bool; N] {
-        let (chooser, grid) =
-            (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=nodes).map(NodeId)));
-        let others: Vec<Paths> = (1..nodes).map(|_| Paths::default()).collect();
-        let mut now = Now::ZERO;
-        requests_per_s.map(|rate| {
-            for destination in others.iter().cycle().take(rate as usize) {
-                now += Duration::from_secs(1) / rate;
-                chooser.count(now, destination);
+    #[test]
+    fn a_refusal_is_probed_and_lasts_while_it_is_repeated() {
+        let (mut hop, to, ms) = (Hop::default(), NodeId(7), Now::from_millis);
+        hop.note_refusal(ms(0), to);
+        assert_eq!(hop.check_refusal(ms(0), NodeId(8)), None);
+        assert_eq!([0, 50, 100].map(|it| hop.check_refusal(ms(it), to)), [true, false, true].map(Some));
+        hop.note_refusal(ms(101), to);
+        assert_eq!([1_100, 1_101].map(|it| hop.check_refusal(ms(it), to)), [Some(true), None]);
+    }
+
+    #[test]
+    fn a_follower_needs_only_its_team_and_a_hub_its_row_and_column_too() {
+        for count in [1, 2, 18, 24, 25, 31, 72] {
+            let team =
+                |it| Team { leader: NodeId(3 * it), followers: vec![NodeId(3 * it + 1), NodeId(3 * it + 2)] };
+            let teams = Teams::of((0..count).map(team).collect());
+            let mut links = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+            for (from, to) in (0..3 * count).flat_map(|a| (0..3 * count).map(move |b| (NodeId(a), NodeId(b))))
+            {
+                let mut at = from;
+                for _ in 0..=MOST_RELAYS {
+                    let next = stages(&teams, at, to).into_iter().flat_map(|(_, it)| it).flatten().next();
+                    let last = std::mem::replace(&mut at, next.unwrap_or(to));
+                    links.entry(last).or_default().extend((at != last).then_some(at));
+                }
+                assert_eq!(at, to);
             }
-            chooser.review(now, &grid);
-            chooser.using_grid()
-        })
-    }
-
-    #[test]
-    fn an_idle_node_keeps_to_the_grid_while_it_relays_for_a_busy_cluster() {
-        let (chooser, grid) = (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=64).map(NodeId)));
-        let choices = [(1, 20_000), (2, 10_000), (3, 2_000)].map(|(second, relayed)| {
-            chooser.count_relayed(relayed);
-            chooser.review(Now::from_secs(second), &grid);
-            chooser.using_grid()
-        });
-        assert_eq!(choices, [true, true, false]);
-    }
-
-    #[test]
-    fn a_node_that_is_short_of_time_keeps_its_route() {
-        let (chooser, grid) = (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=64).map(NodeId)));
-        let seconds = [(1, 0, true), (2, 20_000, true), (3, 0, true), (4, 0, false)];
-        let choices = seconds.map(|(second, relayed, is_pressed)| {
-            chooser.set_pressed(is_pressed);
-            chooser.count_relayed(relayed);
-            chooser.review(Now::from_secs(second), &grid);
-            chooser.using_grid()
-        });
-        assert_eq!(choices, [false, true, true, false]);
-    }
-
-    #[test]
-    fn the_grid_is_for_large_and_busy_clusters() {
-        assert_eq!(choices(6, [200_000]), [false]);
-        assert_eq!(choices(16, [200_000]), [true]);
-        assert_eq!(choices(64, [1_000, 2_500, 20_000, 2_500, 1_000]), [false, false, true, true, false]);
-        assert_eq!(choices(256, [20_000]), [true]);
-        assert_eq!(choices(1_000, [5_000, 20_000]), [false, true]);
+            for (node, others) in links {
+                let hubs = if node.0 % 3 == 0 { teams.rows() + teams.columns() - 2 } else { 0 };
+                assert!(others.len() <= 2 + hubs, "{node} of {count} teams links to {others:?}");
+            }
+        }
     }
 }

@@ -1,36 +1,51 @@
-//! The timetable of a large and busy grid, by which a message finds each next step about to begin.
+//! The timetable of busy nodes, by which a message finds each next step about to begin.
 //!
 //! A request waits for its sender's round, for its relay's, and for its leader's next entry. If the nodes' rounds fall at random, each
 //! wait lasts up to a whole round, and a payment waits for the unluckiest of its requests. So busy nodes keep a common *beat*, with
-//! three *stops*: all write along their rows, then along their columns, and then they make entries.
+//! evenly spaced *stops*: followers write to their leaders, hubs write along their rows, then along their columns, and then they make entries.
 //!
 //! It is only a matter of speed. A node that is out of step makes its messages wait for up to a beat. See journal/decisions/timetable.md.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tollgate_topology::Now;
+use tollgate_topology::{Now, Teams};
 
 pub const BEAT: Duration = Duration::from_millis(7);
 
-/// They come in this order, evenly spaced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
+    Team,
     Row,
     Column,
     Entries,
 }
 
+impl Stop {
+    /// The stops of a beat, in order. A few nodes that share the leading have no beat, since their rounds are far shorter than one.
+    pub fn all_for(teams: &Teams) -> Option<&'static [Self]> {
+        match (teams.has_followers(), teams.rows() > 1) {
+            (true, true) => Some(&[Self::Team, Self::Row, Self::Column, Self::Entries]),
+            (true, false) => Some(&[Self::Team, Self::Row, Self::Entries]),
+            (false, _) => teams.are_many().then_some(&[Self::Row, Self::Column, Self::Entries]),
+        }
+    }
+}
+
 /// The times of the stops, by one node's clock.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub struct Timetable {
     /// How far the common clock is ahead of the node's.
     ahead: Duration,
+    stops: &'static [Stop],
 }
 
 impl Timetable {
+    /// A stop that the beat lacks counts as its first.
     pub fn next(self, stop: Stop, after: Now) -> Now {
-        let past = (after + self.ahead + BEAT - BEAT * stop as u32 / 3).as_nanos() % BEAT.as_nanos();
+        let nth = self.stops.iter().position(|&it| it == stop).unwrap_or(0);
+        let offset = BEAT * nth as u32 / self.stops.len() as u32;
+        let past = (after + self.ahead + BEAT - offset).as_nanos() % BEAT.as_nanos();
         after + BEAT - Duration::from_nanos(past as u64)
     }
 }
@@ -51,14 +66,16 @@ impl CommonClock {
         self.ahead_us.fetch_max(reading_us.saturating_sub(now.as_micros() as u64), Relaxed);
     }
 
-    pub fn timetable(&self) -> Timetable {
-        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)) }
+    pub fn timetable(&self, stops: &'static [Stop]) -> Timetable {
+        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)), stops }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const STOPS: &[Stop] = &[Stop::Team, Stop::Row, Stop::Column, Stop::Entries];
 
     #[test]
     fn a_newcomer_falls_into_step_to_within_the_quickest_trip_and_moves_nobody() {
@@ -70,9 +87,9 @@ mod tests {
             old.hear(age + sent + 2 * trip, new.reading_us(sent + trip));
         }
         let now = Now::from_secs(1);
-        let stop = old.timetable().next(Stop::Column, age + now);
-        assert_eq!(stop, Timetable::default().next(Stop::Column, age + now));
-        assert_eq!(age + new.timetable().next(Stop::Column, now), stop + Duration::from_micros(300));
+        let stop = old.timetable(STOPS).next(Stop::Column, age + now);
+        assert_eq!(stop, CommonClock::default().timetable(STOPS).next(Stop::Column, age + now));
+        assert_eq!(age + new.timetable(STOPS).next(Stop::Column, now), stop + Duration::from_micros(300));
     }
 
     #[test]
@@ -80,10 +97,10 @@ mod tests {
         let clock = CommonClock::default();
         for (reading_us, now) in [0, 1, 1 << 40, u64::MAX].into_iter().zip((0..).map(Now::from_secs)) {
             clock.hear(now, reading_us);
-            for stop in [Stop::Row, Stop::Column, Stop::Entries] {
-                let next = clock.timetable().next(stop, now);
+            for stop in STOPS.iter().copied() {
+                let next = clock.timetable(STOPS).next(stop, now);
                 assert!(now < next && next <= now + BEAT);
-                assert_eq!(clock.timetable().next(stop, next), next + BEAT);
+                assert_eq!(clock.timetable(STOPS).next(stop, next), next + BEAT);
             }
         }
     }

@@ -15,7 +15,7 @@ use tollgate_mesh::Mesh;
 use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
 use tollgate_process as process;
-use tollgate_topology::NodeId;
+use tollgate_topology::{NodeId, Teams};
 use tollgate_witness::{WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
@@ -32,7 +32,7 @@ const MEASURE_NEAR_LIMIT_EVERY: Duration = Duration::from_millis(25);
 const NEAR_LIMIT_BYTES: u64 = 256 << 20;
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
 
-/// The nodes that are dialled, and that make up the grid. A replaced node is among them for as long as it has replicas,
+/// The nodes that are dialled, and that make up the teams. A replaced node is among them for as long as it has replicas,
 /// since its disk may come back. If its successor answers at that address instead, the handshake fails.
 pub fn mesh_members(view: &View) -> impl Iterator<Item = &NodeRecord> {
     let holders = HashSet::<_>::from_iter(view.routes().flat_map(|route| route.membership.nodes()));
@@ -136,6 +136,8 @@ impl ViewFollower {
         }
         view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
+        self.mesh
+            .set_teams(Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id)), view.format);
         self.witnesses.set_addresses(witness_addresses(view));
         trust(&self.identity, view);
         self.witnesses.revoke(view.revoked_names().map(String::from).collect());

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_flow::LinkQueue;
 use tollgate_lane::LaneMessage;
 use tollgate_ledger::{Op, Write};
-use tollgate_mesh::Grid;
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, NodeId, Teams};
 
 use crate::rng::SimRng;
 use crate::server::SimInput;
@@ -180,8 +179,8 @@ impl World {
 
     /// Picks a relay. The real mesh takes a while to notice that a relay is dead, so this may pick a dead one.
     fn relay(&self, from: NodeId, to: NodeId) -> Option<NodeId> {
-        let grid = Grid::new(self.servers.iter().filter_map(|server| server.node));
-        grid.corners(from, to).find(|&corner| self.seems_alive(corner))
+        let grid = Teams::new(&[], self.servers.iter().filter_map(|server| server.node)).squared();
+        grid.corners(from, to).into_iter().flatten().find(|&corner| self.seems_alive(corner))
     }
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {

@@ -21,7 +21,7 @@ async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
     let sent = (0..100).map(|lane_key| MeshMessage {
         from: a.id,
         relayed: false,
-        is_replication: false,
+        is_hurried: false,
         lane_key,
         payload: vec![lane_key].into(),
     });

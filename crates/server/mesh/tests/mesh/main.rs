@@ -8,3 +8,4 @@ mod links;
 mod port;
 mod proxy;
 mod relays;
+mod teams;

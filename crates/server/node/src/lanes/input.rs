@@ -32,10 +32,10 @@ pub enum LaneInput {
 }
 
 impl LaneInput {
-    /// Whether it moves a log entry towards its commit, and so should not wait for the next round.
+    /// Whether it moves a log entry towards its commit, or a follower's reply towards its client, and so should not wait for the next round.
     pub fn is_replication(&self) -> bool {
         match self {
-            Self::FromPeer(message) => message.is_replication,
+            Self::FromPeer(message) => message.is_hurried,
             Self::Event(LaneEvent::Disk(DiskDone::Logged { .. }) | LaneEvent::MarkReply(_)) => true,
             _ => false,
         }

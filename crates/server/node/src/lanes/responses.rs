@@ -1,8 +1,7 @@
 //! The responses of all lanes, gathered so that a client stream gets few and full packets.
 //!
-//! A write to a client costs a wake-up, a system call and a packet, however few responses it carries. So these
-//! writes have a budget, like the packets between nodes. After writing to three streams, a node waits 6 ms before it
-//! writes to any again.
+//! A write to a client costs a wake-up, a system call and a packet, however few responses it carries. Responses leave
+//! at once, but within a budget of writes, which only a node with many busy streams reaches.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,11 +10,10 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tollgate_admission::AdmittedStream;
 use tollgate_api::Tag;
-use tollgate_mesh::BEAT;
 use tollgate_payment::ClientResponse;
 
 /// What a write to one stream costs of the budget.
-const WRITE_COST: Duration = Duration::from_millis(2);
+const WRITE_COST: Duration = Duration::from_micros(200);
 /// A node with many streams overspends rather than wait for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// How long responses that are due wait for the other lanes of their round.
@@ -27,8 +25,6 @@ struct Gathered {
     streams: HashMap<u64, StreamResponses>,
     /// When the writes so far are paid for, or when the first response was gathered if that is later.
     due: Instant,
-    /// The next write ends a beat of the timetable.
-    ends_beat: bool,
 }
 
 struct StreamResponses {
@@ -39,7 +35,7 @@ struct StreamResponses {
 
 impl Default for Responses {
     fn default() -> Self {
-        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now(), ends_beat: false }))
+        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now() }))
     }
 }
 
@@ -68,12 +64,6 @@ impl Responses {
         (!gathered.streams.is_empty()).then_some(gathered.due + ROUND_GRACE)
     }
 
-    /// On a timetable, a beat's replies have all arrived by its last stop. So the responses are due now, and the next a beat later.
-    pub fn end_beat(&self) {
-        let gathered = &mut *self.0.lock();
-        (gathered.due, gathered.ends_beat) = (Instant::now(), true);
-    }
-
     /// Call it when no other lane is about to add responses.
     pub fn send_due(&self) {
         self.send_after(Duration::ZERO);
@@ -89,8 +79,7 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        let cost = (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
-        gathered.due = now + if std::mem::take(&mut gathered.ends_beat) { BEAT } else { cost };
+        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

@@ -5,7 +5,7 @@
 //! since the last round. Replication has only a few links, and does not wait. An entry, an acknowledgement, a finished
 //! sync or a witness's reply gets a turn between the rounds, which sends only replication, marks and responses to clients.
 //!
-//! On a timetable a beat has two rounds, and entries are made in a third turn.
+//! On a timetable a beat has one or two rounds, and a team's leader makes its entries in a turn of their own.
 
 use std::panic::resume_unwind;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,7 +22,7 @@ use tollgate_lane::{
     GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace,
     ShardReply, Superseded,
 };
-use tollgate_mesh::{Round, SendOptions, Stop};
+use tollgate_mesh::{Round, SendOptions};
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_process as process;
 use tollgate_storage::LaneDisk;
@@ -153,7 +153,7 @@ impl<'a> LaneRunner<'a> {
             responses.send_overdue();
             (mesh.join_round(self.index), mesh.round_due(self.index))
         });
-        let entries = mesh.next_stop(Stop::Entries, self.last_entries).filter(|&stop| stop.max(now) < due);
+        let entries = mesh.next_entries(self.last_entries).filter(|&stop| stop.max(now) < due);
         let due = entries.unwrap_or(due);
         let turn = mailbox.turn_wanted(due, bell).ok_or(due)?;
         Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
@@ -165,16 +165,13 @@ impl<'a> LaneRunner<'a> {
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
         let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED;
-        let stop = self.shared.mesh.next_stop(Stop::Entries, self.last_entries);
+        let stop = self.shared.mesh.next_entries(self.last_entries);
         let may_make_entries = match stop {
             Some(stop) => stop <= now,
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
         self.turn(mailbox, turn, may_make_entries);
         mailbox.set_on_timetable(stop.is_some());
-        if stop.is_some() && may_make_entries {
-            self.shared.responses.end_beat();
-        }
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
@@ -374,7 +371,7 @@ mod tests {
             decode(&tollgate_mesh::MeshMessage {
                 from: NodeId(2),
                 relayed,
-                is_replication: false,
+                is_hurried: false,
                 lane_key: 0,
                 payload,
             })

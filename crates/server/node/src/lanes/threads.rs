@@ -15,7 +15,7 @@ use tollgate_process as process;
 use tollgate_topology::Slowness;
 
 use super::bell::{Bell, FineTimer};
-use super::crowding::{BUSY, CROWDED, Crowding};
+use super::crowding::Crowding;
 use super::sharing::{Layout, Sharing};
 use super::{runner::LaneRunner, shared::LaneShared};
 use crate::config::NETWORK_THREAD;
@@ -185,8 +185,7 @@ impl LaneThreads {
             }
             let wait = crowding.expected_wait(now - reviewed, &in_turns);
             self.shared.meters.lane_wait_us.store(Slowness::from(wait).0, Relaxed);
-            self.shared.mesh.set_lane_wait(wait.into(), wait >= CROWDED);
-            self.shared.mesh.set_busy(wait >= BUSY);
+            self.shared.mesh.set_lane_wait(wait.into());
             let layout = sharing.review(now - std::mem::replace(&mut reviewed, now), &busy, oldest.0);
             if layout != before && self.shared.lanes.are_loaded() {
                 *self.layout.lock() = (layout, oldest.1);

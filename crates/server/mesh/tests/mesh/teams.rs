@@ -1,0 +1,125 @@
+//! Requests between teams. Nodes 1 to 3 are the first team, 4 to 6 the second, and so on.
+
+use futures::future::join_all;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tollgate_mesh::MeshRouting;
+use tollgate_topology::{ClusterFormat, FORMAT, NodeId, Team, Teams};
+
+use crate::cluster::{MeshTestNode, REQUEST, cluster, until};
+
+/// The first of every three leads.
+fn teams_of(nodes: &[NodeId]) -> Teams {
+    Teams::of(nodes.chunks(3).map(|it| Team { leader: it[0], followers: it[1..].to_vec() }).collect())
+}
+
+/// Four teams in a grid of two by two.
+async fn four_teams(format: u16) -> [MeshTestNode; 12] {
+    let (_, nodes) = cluster::<12>(MeshRouting::Grid).await;
+    let teams = teams_of(&nodes.each_ref().map(|it| it.id));
+    nodes.iter().for_each(|it| it.mesh.set_teams(teams.clone(), ClusterFormat::at(format)));
+    nodes
+}
+
+/// Sends one request, and returns the nodes that relayed it.
+async fn relays_between(nodes: &[MeshTestNode], from: usize, to: usize) -> Vec<u32> {
+    let relayed = || nodes.iter().map(|it| it.mesh.stats().messages_relayed);
+    let before = Vec::from_iter(relayed());
+    nodes[from - 1].send(&nodes[to - 1], REQUEST, b"request");
+    assert_eq!(nodes[to - 1].receive(1).await[0].from, nodes[from - 1].id);
+    (1..).zip(relayed().zip(before)).filter(|(_, (now, before))| now > before).map(|(id, _)| id).collect()
+}
+
+#[tokio::test]
+async fn a_request_passes_only_hubs_and_none_within_a_team() {
+    let nodes = four_teams(FORMAT).await;
+    for (from, to, relays) in
+        [(2, 10, vec![1, 4]), (10, 2, vec![1, 7]), (2, 12, vec![1, 4, 10]), (2, 4, vec![1]), (2, 3, vec![])]
+    {
+        assert_eq!(relays_between(&nodes, from, to).await, relays, "from {from} to {to}");
+    }
+}
+
+#[tokio::test]
+async fn in_format_26_a_request_passes_only_one_relay() {
+    let nodes = four_teams(26).await;
+    assert_eq!(relays_between(&nodes, 2, 12).await, [1]);
+    assert_eq!(relays_between(&nodes, 10, 2).await, [7]);
+}
+
+#[tokio::test]
+async fn a_follower_goes_round_a_leader_that_is_dead_or_cut_off() {
+    for cut_off_from in [1..12, 3..12] {
+        let nodes = four_teams(FORMAT).await;
+        let (leader, follower, far) = (&nodes[0], &nodes[1], &nodes[9]);
+        follower.cut_from(far);
+        follower.reach(far, REQUEST).await;
+        nodes[cut_off_from].iter().for_each(|it| leader.cut_from(it));
+        follower.reach(far, REQUEST).await;
+        far.reach(follower, REQUEST).await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_returns_to_a_leader_that_has_its_links_again() {
+    let nodes = four_teams(FORMAT).await;
+    let (leader, follower, far) = (&nodes[0], &nodes[1], &nodes[3]);
+    leader.cut_from(far);
+    follower.reach(far, REQUEST).await;
+    [leader, far].iter().for_each(|it| it.proxy.heal());
+    follower.cut_from(far);
+    follower.reach(far, REQUEST).await;
+}
+
+#[tokio::test]
+async fn hubs_that_each_take_the_next_for_the_last_hub_make_no_loop() {
+    let (_, nodes) = cluster::<5>(MeshRouting::Grid).await;
+    for (node, next) in nodes.iter().zip([2, 3, 4, 2].map(NodeId)) {
+        let own = Team { leader: node.id, followers: Vec::new() };
+        let teams = Teams::of(vec![own, Team { leader: next, followers: vec![NodeId(5)] }]);
+        node.mesh.set_teams(teams, ClusterFormat::at(FORMAT));
+    }
+    assert_eq!(relays_between(&nodes, 1, 5).await, [2, 3, 4]);
+}
+
+/// Every node has teams of its own imagining, and a quarter of the links are cut.
+async fn amid_faults_and_disagreeing_views(seed: u64) {
+    let (mut random, nodes) = (StdRng::seed_from_u64(seed), four_teams(FORMAT).await);
+    for node in &nodes {
+        let mut view = nodes.each_ref().map(|it| it.id);
+        match seed % 3 {
+            0 => view.shuffle(&mut random),
+            1 => view.chunks_mut(3).for_each(|team| team.shuffle(&mut random)),
+            _ => {}
+        }
+        node.mesh.set_teams(teams_of(&view[..random.random_range(10..=12)]), ClusterFormat::at(FORMAT));
+    }
+    let mut unheard = Vec::new();
+    for (from, to) in (0..12).flat_map(|from| (0..from).map(move |to| (from, to))) {
+        match random.random_ratio(1, 4) {
+            true => nodes[from].cut_from(&nodes[to]),
+            false => unheard.extend([(from, to), (to, from)]),
+        }
+    }
+    until("all pairs that have a direct link hear each other", || {
+        unheard.iter().for_each(|&(from, to)| nodes[from].send(&nodes[to], REQUEST, &[from as u8, to as u8]));
+        for (at, node) in nodes.iter().enumerate() {
+            for message in node.take_messages() {
+                let from = message.from.0 as usize - 1;
+                assert_eq!(message.payload[..], [from as u8, at as u8], "seed {seed}");
+                unheard.retain(|&pair| pair != (from, at));
+            }
+        }
+        let stats = || nodes.iter().map(|it| it.mesh.stats());
+        let sent: u64 = stats().map(|it| it.messages_sent).sum();
+        assert!(stats().map(|it| it.messages_relayed).sum::<u64>() <= 3 * sent, "seed {seed} has a loop");
+        unheard.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn relays_make_no_loop_and_lose_no_pair_that_could_talk_directly() {
+    for seeds in [0..3, 3..6] {
+        join_all(seeds.map(amid_faults_and_disagreeing_views)).await;
+    }
+}
