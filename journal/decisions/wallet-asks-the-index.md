@@ -19,9 +19,7 @@ A node filters the feed after it has read it, so each wallet cost as much as the
 
 ## A new key
 
-Only its settings say whether a wallet has an index: a named one counts even while it is down, and so does the default one beside the default endpoint. Where there is none, the folder that made the key takes the coin of its first command for the head, if that command is a mint. The file `birth` names the key file's inode and time of change, so no copy does the same. A later copy has that head too, and the index would choose it as well.
-
-That rests on one rule for users: all copies of a wallet get the index, or none does. If the key was paid before that mint, a copy with the index has another head, and the two can each pay one request. A clone of the whole disk from before the first command is not told apart either. Nothing that the nodes answer without a scan rules these out.
+A new key has no head until the index has shown one, so it pays no request before that. We first let the folder that made the key take its first mint for the head, if it had no index. [That could pay a request twice.](../fixed-bugs/first-mint-without-the-index.md)
 
 ## What lost
 

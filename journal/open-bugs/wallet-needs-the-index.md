@@ -1,7 +1,7 @@
 # Without the index, a wallet receives nothing, refunds nothing, and at first pays no request
 
 - **Found by:** an independent tester of the wallet's fixes (a model), when wallets still read the feed.
-- **Outcome:** [Fixed for requests in an outage,](../fixed-bugs/wallet-stopped-by-an-outage.md) and [for a new key in a ledger that has no index](../decisions/wallet-asks-the-index.md#a-new-key). No fix in the wallet is possible for the rest. Release 1.0.0 went on, and could pay or deliver twice.
+- **Outcome:** [Fixed for requests in an outage,](../fixed-bugs/wallet-stopped-by-an-outage.md) and no further: [an exception for new keys paid twice](../fixed-bugs/first-mint-without-the-index.md). No fix in the wallet is possible for the rest. Release 1.0.0 went on, and could pay or deliver twice.
 - **Test:** `a_wallet_whose_token_lacks_the_feed_pays_a_request`, which is expected to fail.
 - **Still open:** `wallet pay REQUEST` says "not known" until the index has shown one of the wallet's coins. `receive` and `refund` say so unless the index has reached the present. So none works with only a token that lacks `feed`.
 

@@ -334,10 +334,8 @@ async fn a_first_mint_without_the_index_lets_no_copy_pay_a_request_again() {
     ann.run("mint 300 --index none");
     let pay = format!("pay {}", shop.address("address --invoice a --due 250"));
     ann.copy("phone", "").run(&format!("{pay} --deadline 90"));
-    let again = ann.command(&format!("{pay} --index none")).output().unwrap();
-    known_bug("first-mint-without-the-index", "paid twice", || {
-        assert!(!again.status.success(), "the request was paid twice");
-    });
+    ann.refuses(&format!("{pay} --index none"), "named by --index");
+    ann.refuses(&format!("{pay} --deadline 90"), "already paid");
 }
 
 #[tokio::test]

@@ -116,6 +116,10 @@ pub enum WalletError {
         "the wallet has spent all its coins, and needs one for the invoice's receipt; try again when it has one"
     )]
     NoCoinForReceipt,
+    #[error(
+        "it is not known whether a copy of this wallet has paid that request; {NAME_AN_INDEX}. Or check your own records, and use `tollgate wallet pay ADDRESS AMOUNT --reference TEXT`, which pays every time"
+    )]
+    RequestNeedsIndex,
     #[error("the request is for another ledger, {0}")]
     OtherLedger(LedgerId),
     #[error("the request is for an amount of {0}")]

@@ -182,7 +182,7 @@ impl Wallet {
         Self::key(folder).map(|key| Address(key.public()))
     }
 
-    /// Without an index, the wallet finds no coin, receives and refunds nothing, and pays requests only while no copy has.
+    /// Without an index, the wallet finds no coin, receives and refunds nothing, and pays requests only if an index has answered it before.
     pub async fn open(folder: &Path, client: Client, index: Option<Index>) -> Result<Self, WalletError> {
         let key = Self::key(folder)?;
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
@@ -261,16 +261,7 @@ impl Wallet {
 
     pub async fn mint(&mut self, issuer: impl Into<Issuer>, output: Output) -> Result<Payment, WalletError> {
         let issuer = &self.check_issuer(issuer.into()).await?;
-        // Where there is no index, no copy can find an anchor. So the folder that made the key may begin with its first coin.
-        let is_first =
-            Birth::take_unused(&self.folder)? && self.index.is_none() && output.owner == self.owner();
-        let epoch =
-            if is_first { Some(self.client.watermark(PaymentId([0; 32])).await?.epoch) } else { None };
-        let mint =
-            self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await?;
-        self.holdings.anchor =
-            epoch.map(|epoch| Anchor { coin: mint.spend(0), epoch }).or(self.holdings.anchor);
-        Ok(mint)
+        self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await
     }
 
     /// Another issuer's payment would stay in doubt until it expired, and hold up the wallet.
@@ -425,7 +416,6 @@ impl Wallet {
 
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
-        Birth::take_unused(&self.folder)?;
         let path = self.folder.join(format!("{}.json", self.ledger.id));
         files::save(&path, &Holdings { in_doubt, ..self.holdings.clone() })
     }

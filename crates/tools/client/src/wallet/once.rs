@@ -44,6 +44,9 @@ impl Wallet {
                 if self.confirm_anchor().await && self.balance() >= needed.into() {
                     return Ok(());
                 }
+                if self.index.is_none() {
+                    return Err(WalletError::RequestNeedsIndex);
+                }
                 self.catch_up(deadline).await?
             }
             outcome => outcome?,

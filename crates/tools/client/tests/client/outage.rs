@@ -172,7 +172,7 @@ async fn with_a_mint(cluster: &StubCluster, folder: &tempfile::TempDir) -> Walle
 }
 
 #[tokio::test]
-async fn with_no_index_only_the_folder_that_made_the_key_begins_to_pay_requests() {
+async fn no_folder_pays_a_request_before_an_index_has_answered_it() {
     let cluster = StubCluster::default();
     let folder = tempfile::TempDir::new().unwrap();
     Wallet::create(folder.path()).unwrap();
@@ -183,8 +183,7 @@ async fn with_no_index_only_the_folder_that_made_the_key_begins_to_pay_requests(
     let backup = copy_of(&folder);
     let mut twin = with_a_mint(&cluster, &backup).await;
     for name in ["a", "b"] {
-        wallet.pay_request(&request(name), None).await.unwrap();
-        for copy in [&mut stranger, &mut twin] {
+        for copy in [&mut wallet, &mut stranger, &mut twin] {
             let refusal = copy.pay_request(&request(name), None).await.unwrap_err().to_string();
             assert!(refusal.contains("not known") && refusal.contains("--index"), "{refusal}");
         }
@@ -193,5 +192,5 @@ async fn with_no_index_only_the_folder_that_made_the_key_begins_to_pay_requests(
     drop(wallet);
     std::fs::remove_file(folder.path().join(format!("{}.json", ledger().id))).unwrap();
     let forgetful = with_a_mint(&cluster, &folder).await.pay_request(&request("a"), None).await;
-    assert!(matches!(forgetful, Err(WalletError::NotKnown(_))), "{forgetful:?}");
+    assert!(matches!(forgetful, Err(WalletError::RequestNeedsIndex)), "{forgetful:?}");
 }
