@@ -99,6 +99,7 @@
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A reverted leader could lead an old disk past its fence](fence-without-a-hash.md)
 - [Over HTTP, `fields` checked amounts before earlier rules](fields-broke-the-order-of-rules.md)
+- [A wallet that was set to have no index could pay a request that a copy had paid](first-mint-without-the-index.md)
 - [Three cluster tests failed by chance after the rewrite for speed](flakes-after-the-rewrite.md)
 - [Five tests could fail by chance](flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)

@@ -5,7 +5,11 @@ package tollgate_test
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"net/http/httptest"
 	"os"
@@ -81,6 +85,19 @@ func TestACoinIsSpentOnce(t *testing.T) {
 	}
 	if record := must(c.Record(c.ctx, winner.ID())); !slices.Equal(record.Payment.Bytes(), winner.Bytes()) {
 		t.Error(record)
+	}
+}
+
+func TestAP256KeySignsAloneAndInAPolicy(t *testing.T) {
+	c, card := connect(t), must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	name := must(tollgate.KeyName(card.Public()))
+	alone := must(tollgate.ParsePolicy(name))
+	both := must(tollgate.ParsePolicy(fmt.Sprintf("all(%s, %s)", c.alice.Owner().Address(), name)))
+	coins := c.mint(1, 5).Coins()
+	for _, next := range []tollgate.Owner{alone.Owner(), both.Owner(), c.alice.Owner()} {
+		payment := must(tollgate.Transfer(coins, []tollgate.Output{{Owner: next, Amount: 5}}, c.Expiry(time.Minute)).Seal())
+		must(0, c.Submit(c.ctx, must(payment.SignWith(c.ledger, []*tollgate.Policy{both}, c.alice, card))))
+		coins = payment.Coins()
 	}
 }
 

@@ -1,12 +1,14 @@
 package tollgate
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -69,6 +71,14 @@ func (k *SecretKey) Seed() [32]byte { return [32]byte(k.secret().Seed()) }
 
 // Owner is the public key.
 func (k *SecretKey) Owner() Owner { return k.owner }
+
+// Public makes the key a [crypto.Signer], together with Sign.
+func (k *SecretKey) Public() crypto.PublicKey { return k.secret().Public() }
+
+// Sign is [ed25519.PrivateKey.Sign].
+func (k *SecretKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	return k.secret().Sign(random, message, options)
+}
 
 // ForInvoice derives a key that nobody else can link to this one. If the name is lost, so are that key's coins.
 func (k *SecretKey) ForInvoice(name string) *SecretKey {

@@ -72,7 +72,7 @@ func (p *Payment) Signers(ledger Ledger) []Owner {
 	return signers
 }
 
-// Message is what each signer signs, with plain Ed25519.
+// Message is what each signer signs, with plain Ed25519, or with ECDSA and SHA-256.
 func (p *Payment) Message(ledger Ledger) []byte {
 	return slices.Concat([]byte("\x23tollgate/payment/v1"), ledger.ID[:], p.digest[:])
 }
@@ -88,7 +88,7 @@ func (p *Payment) Sign(ledger Ledger, keys ...*SecretKey) (*SignedPayment, error
 		}
 		signatures = append(signatures, ed25519.Sign(keys[i].secret(), message))
 	}
-	return p.attach(ledger, signers, signatures), nil
+	return p.attach(ledger, signers, signatures)
 }
 
 // WithSignatures checks and attaches signatures that were made elsewhere, in the order of [Payment.Signers].
@@ -103,20 +103,18 @@ func (p *Payment) WithSignatures(ledger Ledger, signatures ...[]byte) (*SignedPa
 			return nil, &RejectionError{"bad_signature", "the signature of " + signer.Address() + " is wrong", input}
 		}
 	}
-	return p.attach(ledger, signers, signatures), nil
+	return p.attach(ledger, signers, signatures)
 }
 
-func (p *Payment) attach(ledger Ledger, signers []Owner, signatures [][]byte) *SignedPayment {
-	issuer := signers[len(signers)-1]
-	if p.draft.Kind == KindTransfer || issuer == ledger.Issuer {
-		return &SignedPayment{p, slices.Concat(p.body, bytes.Join(signatures, nil))}
+func (p *Payment) attach(ledger Ledger, signers []Owner, signatures [][]byte) (*SignedPayment, error) {
+	if p.draft.Kind == KindTransfer || signers[len(signers)-1] == ledger.Issuer {
+		return &SignedPayment{p, slices.Concat(p.body, bytes.Join(signatures, nil))}, nil
 	}
-	// A later issuer needs proofs, as in docs/policies.md. Each signer's policy is its one key.
-	proofs := slices.Concat([]byte("tollgate/proof/1"), make([]byte, 4), issuer[:])
+	byName := map[string][]byte{}
 	for i, signer := range signers {
-		proofs = append(proofs, slices.Concat([]byte{1}, signer[:], []byte{0, 1}, signatures[i])...)
+		byName[signer.Address()] = signatures[i]
 	}
-	return &SignedPayment{p, slices.Concat(p.body, proofs, make([]byte, -len(proofs)&63))}
+	return p.WithProofs(ledger, nil, byName)
 }
 
 // Bytes are what to save before the payment is first sent.

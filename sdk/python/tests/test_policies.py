@@ -64,6 +64,30 @@ def test_invalid_proofs(vector: dict[str, Any]) -> None:
     assert (raised.value.code, raised.value.input) == (vector["code"], vector["input"])
 
 
+class Card:
+    """A signer whose key the SDK never sees."""
+
+    def __init__(self) -> None:
+        self._key, self.uses = ec.generate_private_key(ec.SECP256R1()), 0
+        self.key_name = p256_signer(self._key.public_key())
+
+    def sign_message(self, message: bytes) -> bytes:
+        self.uses += 1
+        return self._key.sign(message, ec.ECDSA(hashes.SHA256()))
+
+
+def test_a_signer_signs_alone_and_in_a_policy_and_only_when_it_is_needed(cluster: Cluster) -> None:
+    alice, card = SecretKey.generate(), Card()
+    both = Policy.parse(f"all({alice.address}, {card.key_name})")
+    coins = cluster.mint(alice, 5)
+    with cluster.client() as client:
+        for owner in (Policy.parse(card.key_name).owner, both.owner, alice.public):
+            payment = Payment.transfer(coins, [Output(owner, 5)])
+            client.submit(payment.sign(client.ledger, card, alice, policies=[both]))
+            coins = payment.coins
+    assert card.uses == 2
+
+
 def test_a_capture_that_races_a_reclaim_has_one_winner(cluster: Cluster) -> None:
     shop, card = SecretKey.generate(), ec.generate_private_key(ec.SECP256R1())
     buyer = p256_signer(card.public_key())

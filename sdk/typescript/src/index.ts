@@ -22,6 +22,8 @@ export {
 export { SecretKey } from "./keys.js";
 export { formatAddress, parseAddress } from "./owners.js";
 export { type Ledger, Payment, type PaymentOptions, SignedPayment } from "./payment.js";
+export { Policy } from "./policy.js";
 export { formatRequest, parseRequest, type PaymentRequest, payRequest } from "./request.js";
 export type { CallOptions, Settings } from "./settings.js";
+export { keyName, type Signer } from "./signer.js";
 export type { Outcome } from "./submit.js";

@@ -3,13 +3,14 @@ import { open, readFile, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 
 import { formatAddress, fromHex } from "./owners.js";
+import type { Signer } from "./signer.js";
 
 /** What comes before a raw Ed25519 key in DER, by RFC 8410. */
 const SECRET_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const PUBLIC_PREFIX = "302a300506032b6570032100";
 
 /** An Ed25519 key. It never prints its secret. */
-export class SecretKey {
+export class SecretKey implements Signer {
   readonly #seed: Buffer;
   readonly #key: KeyObject;
   /** The public key. */
@@ -44,6 +45,10 @@ export class SecretKey {
   /** What others pay to. */
   get address(): string {
     return formatAddress(this.owner);
+  }
+
+  get keyName(): string {
+    return this.address;
   }
 
   /** Derives a key that nobody else can link to this one. If the name is lost, so are that key's coins. */

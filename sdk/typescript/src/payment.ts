@@ -4,6 +4,8 @@ import { type Coin, decode, encode, type Fields, MAX_INPUTS, type Output, total 
 import { InsufficientFundsError, RejectedError } from "./errors.js";
 import { hasSigned, type SecretKey } from "./keys.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
+import type { Policy } from "./policy.js";
+import { policiesOf, prove, type Signer } from "./signer.js";
 
 /** A payment with more outputs than this is scattered, so that a payout does not crowd one shard. */
 const MAX_OUTPUTS_THAT_FOLLOW = 8;
@@ -94,7 +96,7 @@ export class Payment {
     return this.fields.kind === "transfer" ? owners : [...owners, toOwner(ledger.currentIssuer ?? ledger.issuer)];
   }
 
-  /** What each signer signs, with plain Ed25519. */
+  /** What each signer signs, with plain Ed25519, or with ECDSA and SHA-256. */
   message(ledger: Ledger): Uint8Array {
     return Buffer.concat([DOMAIN, fromHex(ledger.id, 16, "a ledger's ID"), this.#digest]);
   }
@@ -127,9 +129,39 @@ export class Payment {
     return this.#attach(ledger, signatures);
   }
 
+  /**
+   * Has those of the signers sign that the payment can use. Their keys may stay in an HSM or a KMS.
+   * Give the policy of each owner that is more than one key.
+   */
+  async signWith(ledger: Ledger, signers: readonly Signer[], policies: readonly Policy[] = []): Promise<SignedPayment> {
+    const byName = new Map(signers.map((signer) => [signer.keyName, signer]));
+    const [needed, message] = [policiesOf(this.signers(ledger), policies, byName.keys()), this.message(ledger)];
+    const useful = [...byName].filter(([name]) => needed.some(({ keys }) => keys.includes(name)));
+    const signatures = await Promise.all(useful.map(async ([name, it]) => [name, await it.sign(message)] as const));
+    return this.withProofs(ledger, new Map(signatures), needed);
+  }
+
+  /** Like `signWith`, for signatures of `message` that were made elsewhere, by their keys' names. Only the ledger verifies them. */
+  withProofs(
+    ledger: Ledger,
+    signatures: ReadonlyMap<string, Uint8Array>,
+    policies: readonly Policy[] = [],
+  ): SignedPayment {
+    const needed = policiesOf(this.signers(ledger), policies, signatures.keys());
+    return this.#followedBy([prove(this.fields, needed, signatures, this.#laterIssuer(ledger))]);
+  }
+
   #attach(ledger: Ledger, signatures: readonly Uint8Array[]) {
-    const hasLaterIssuer = this.fields.kind !== "transfer" && this.signers(ledger).at(-1) !== toOwner(ledger.issuer);
-    const rest = hasLaterIssuer ? [proofs(this.signers(ledger), signatures)] : signatures;
+    if (!this.#laterIssuer(ledger)) return this.#followedBy(signatures);
+    return this.withProofs(ledger, new Map(this.signers(ledger).map((it, at) => [formatAddress(it), signatures[at]!])));
+  }
+
+  #laterIssuer(ledger: Ledger) {
+    const issuer = this.fields.kind === "transfer" ? undefined : this.signers(ledger).at(-1);
+    return issuer && issuer !== toOwner(ledger.issuer) ? issuer : undefined;
+  }
+
+  #followedBy(rest: readonly Uint8Array[]) {
     return new SignedPayment(this, Buffer.concat([this.#body, ...rest]).toString("hex"));
   }
 }
@@ -160,12 +192,4 @@ function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly 
   const nonce = options.nonce ?? BigInt.asUintN(kind === "transfer" ? 40 : 64, randomBytes(8).readBigUInt64BE());
   const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
-}
-
-/** A later issuer needs proofs, as in docs/policies.md. Each signer's policy is its one key. */
-function proofs(signers: string[], signatures: readonly Uint8Array[]) {
-  const keys = signers.map((signer) => Buffer.from(signer, "hex"));
-  const each = keys.flatMap((key, position) => [Buffer.of(1), key, Buffer.of(0, 1), signatures[position]!]);
-  const bytes = Buffer.concat([Buffer.from("tollgate/proof/1"), Buffer.alloc(4), ...keys.slice(-1), ...each]);
-  return Buffer.concat([bytes, Buffer.alloc(-bytes.length & 63)]);
 }

@@ -1,7 +1,18 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { test } from "node:test";
 
-import { Client, Index, InsufficientFundsError, SecretKey, type Settings, SignedPayment } from "tollgate-ledger";
+import {
+  Client,
+  Index,
+  InsufficientFundsError,
+  keyName,
+  Payment,
+  Policy,
+  SecretKey,
+  type Settings,
+  SignedPayment,
+} from "tollgate-ledger";
 import { FeedReader } from "tollgate-ledger/feed";
 
 import { acceptAll, client, mint, transfer } from "./cluster.js";
@@ -26,6 +37,21 @@ test("a coin is spent once", PATIENT, async () => {
   assert.deepEqual(await Promise.all(asked), ["accepted", "not_found", "spent_or_missing", "unspent"]);
   const record = await client.record(winner.id);
   assert.equal(record.status === "accepted" && record.signed.encoded, winner.encoded);
+});
+
+test("a P-256 key signs alone and in a policy", PATIENT, async () => {
+  const [alice, { publicKey, privateKey }] = [SecretKey.generate(), generateKeyPairSync("ec", { namedCurve: "P-256" })];
+  const card = {
+    keyName: keyName(publicKey),
+    sign: (it: Uint8Array) => Promise.resolve(sign("sha256", it, privateKey)),
+  };
+  const [both, ledger] = [Policy.parse(`all(${alice.address}, ${card.keyName})`), await client.ledger()];
+  let coins = await mint(alice, 1, 5n);
+  for (const { owner } of [Policy.parse(card.keyName), both, alice]) {
+    const payment = Payment.transfer(coins, [{ owner, amount: 5n }], { expiry: client.expiry() });
+    await client.submit(await payment.signWith(ledger, [alice, card], [both]));
+    coins = payment.coins;
+  }
 });
 
 test("the index rounds nothing", PATIENT, async () => {

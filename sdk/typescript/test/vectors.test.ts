@@ -12,6 +12,7 @@ import {
   parseRequest,
   Payment,
   type Placement,
+  Policy,
   SecretKey,
   SignedPayment,
 } from "tollgate-ledger";
@@ -23,7 +24,9 @@ const vectors = JSON.parse(await readFile(new URL("../../../../docs/vectors.json
   invoice_keys: Texts<"seed" | "public" | "invoice">[];
   invalid_addresses: Texts<"address" | "name">[];
   weak_keys: string[];
-  proofs: Texts<"name" | "encoded" | "issuer">[];
+  policies: Texts<"text" | "encoded" | "owner">[];
+  invalid_policies: Texts<"name" | "text">[];
+  proofs: (Texts<"name" | "encoded" | "issuer"> & { policies: string[]; signatures: Texts<string> })[];
   requests: (Texts<"address" | "ledger" | "reference" | "request"> & { amount: string | null })[];
   invalid_requests: Texts<"request" | "name">[];
   invalid: (Texts<"name" | "encoded" | "code"> & { input: number | null })[];
@@ -77,6 +80,34 @@ test("proofs pass through, and a later issuer can mint", () => {
   const { encoded, issuer } = vectors.proofs.find(({ name }) => name === "a mint by a later issuer")!;
   const { payment } = SignedPayment.decode(encoded);
   assert.equal(payment.sign({ ...ledger, currentIssuer: issuer }, ...vectors.keys.map(keyOf)).encoded, encoded);
+});
+
+test("policies", () => {
+  for (const vector of vectors.policies) {
+    const policy = Policy.parse(vector.text);
+    const encoded = Buffer.from(policy.encode()).toString("hex");
+    assert.deepEqual({ text: String(policy), encoded, owner: policy.owner }, vector);
+  }
+  for (const { name, text } of vectors.invalid_policies) assert.throws(() => Policy.parse(text), Error, name);
+});
+
+test("proofs are assembled", () => {
+  for (const { encoded, issuer, policies, signatures } of vectors.proofs) {
+    const made = new Map(Object.entries(signatures).map(([name, it]) => [name, Buffer.from(it, "hex")]));
+    const [{ payment }, parsed] = [SignedPayment.decode(encoded), policies.map((it) => Policy.parse(it))];
+    assert.equal(payment.withProofs({ ...ledger, currentIssuer: issuer }, made, parsed).encoded, encoded);
+  }
+});
+
+test("a policy that is not met is refused", async () => {
+  const [shop, buyer] = [SecretKey.generate(), SecretKey.generate()];
+  const hold = Policy.parse(`any(all(${shop.address}, before(100)), all(${buyer.address}, after(100)))`);
+  const { coins } = Payment.mint([{ owner: hold.owner, amount: 1n }], { expiry: 1 });
+  const sign = (expiry: number, key: SecretKey) =>
+    Payment.transfer(coins, coins, { expiry }).signWith(ledger, [key], [hold]);
+  await Promise.all([sign(99, shop), sign(100, buyer)]);
+  await assert.rejects(sign(100, shop), { code: "policy_unmet", input: 0 });
+  await assert.rejects(sign(99, buyer), { code: "policy_unmet", input: 0 });
 });
 
 test("keys and addresses", () => {

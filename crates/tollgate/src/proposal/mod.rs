@@ -103,11 +103,8 @@ pub async fn run(command: ProposalCommand) -> Result<()> {
 
 fn read_signature(path: &Path) -> Result<Signature> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let from_der = || Some(p256::ecdsa::Signature::from_der(&bytes).ok()?.to_bytes().into());
-    bytes[..]
-        .try_into()
+    tollgate_client::read_signature(&bytes)
         .ok()
-        .or_else(from_der)
         .context("a signature's file holds 64 bytes, or an ECDSA signature in DER")
 }
 

@@ -5,10 +5,12 @@
 //!   few endpoints, keeps a window, retries with the same bytes, and fails over.
 //! - A [`Client`] has plain calls on top of that, and gives up at a deadline. [`Client::sweep`] runs a chain of
 //!   payments at full speed.
+//! - An [`Account`] signs for an owner, with [keys](SigningKey) that may be kept elsewhere.
 //! - A [`feed::FeedReader`] follows the accepted payments from a cursor, through any fault.
 //! - An [`index::Index`] gives an owner's balance and history, waits for an invoice, and sets webhooks.
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
+mod account;
 mod calls;
 mod client;
 mod clock;
@@ -26,6 +28,7 @@ mod sweep;
 mod tls_check;
 pub mod wallet;
 
+pub use account::{Account, AccountError, KeyError, Message, SigningKey, read_signature};
 pub use client::{Client, CoinState, PaymentState, Timeouts};
 pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};

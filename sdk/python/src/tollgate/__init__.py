@@ -23,7 +23,7 @@ from .errors import (
     Unavailable,
 )
 from .index import Index
-from .keys import Ledger, SecretKey
+from .keys import Ledger, SecretKey, Signer
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
 from .policy import Policy, p256_signer
 from .request import PaymentRequest
@@ -60,6 +60,7 @@ __all__ = [
     "RolledBack",
     "SecretKey",
     "SignedPayment",
+    "Signer",
     "Status",
     "SweepExpired",
     "TollgateError",

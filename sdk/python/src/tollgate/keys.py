@@ -4,7 +4,7 @@ import hmac
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -27,6 +27,17 @@ class Ledger:
     def signed_message(self, digest: bytes) -> bytes:
         namespace = _DOMAIN + bytes.fromhex(self.id)
         return bytes([len(namespace)]) + namespace + digest
+
+
+class Signer(Protocol):
+    """A key that signs, wherever it is kept, as in an HSM or a KMS. A `SecretKey` is one."""
+
+    @property
+    def key_name(self) -> str:
+        """How a policy names its public key: an address, or what `p256_signer` gives."""
+
+    def sign_message(self, message: bytes) -> bytes:
+        """With plain Ed25519, or with ECDSA and SHA-256. A P-256 signature may be in DER."""
 
 
 class SecretKey:
@@ -74,7 +85,14 @@ class SecretKey:
         )
 
     def sign(self, ledger: Ledger, digest: bytes) -> bytes:
-        return self._key.sign(ledger.signed_message(digest))
+        return self.sign_message(ledger.signed_message(digest))
+
+    @property
+    def key_name(self) -> str:
+        return self.address
+
+    def sign_message(self, message: bytes) -> bytes:
+        return self._key.sign(message)
 
     def __repr__(self) -> str:
         return f"SecretKey(of {self.public})"

@@ -14,7 +14,7 @@ from . import _proofs
 from ._cached import cached_property
 from .addresses import format_address, is_weak, parse_address
 from .errors import InvalidPayment
-from .keys import Ledger, SecretKey
+from .keys import Ledger, SecretKey, Signer
 from .policy import Policy
 
 MAX_INPUTS = 2048
@@ -222,29 +222,36 @@ class Payment:
     def sign(
         self,
         ledger: Ledger,
-        *keys: SecretKey,
+        *keys: Signer,
         policies: Iterable[Policy] = (),
         signatures: Mapping[str, bytes] | None = None,
     ) -> "SignedPayment":
-        """Signs with those of `keys` that are needed. Give the policy of each signer that is one.
+        """Signs with those of `keys` that are needed. Give the policy of each owner that is more than one key.
 
         `signatures` were made elsewhere, each by an address or a `p256_signer`. Those of P-256 may be in DER.
         """
-        signers, by_owner = self.signers(ledger), {key.public: key for key in keys}
+        signers, by_owner = (
+            self.signers(ledger),
+            {key.public: key for key in keys if isinstance(key, SecretKey)},
+        )
         issuer = signers[-1] if self.kind != Kind.TRANSFER and signers[-1] != ledger.issuer else None
         if not issuer and all(signer in by_owner for signer in signers):
             return SignedPayment(
                 self, tuple(by_owner[signer].sign(ledger, self.digest) for signer in signers)
             )
 
-        made = {key.address: key.sign(ledger, self.digest) for key in keys} | dict(signatures or {})
+        made, by_name = dict(signatures or {}), {key.key_name: key for key in keys}
         known = {policy.owner: policy for policy in policies}
-        addresses = {signer: format_address(signer) for signer in signers}
-        if missing := [signer for signer in signers if signer not in known and addresses[signer] not in made]:
+        if not known.keys() >= set(signers):
+            known |= {policy.owner: policy for policy in map(Policy.parse, {*made, *by_name})}
+        if missing := [signer for signer in signers if signer not in known]:
             raise ValueError(f"no secret key was given for {missing[0]}")
-        if not issuer and all(address in made for address in addresses.values()):
-            return SignedPayment(self, tuple(made[addresses[signer]] for signer in signers))
-        needed = [known.get(signer) or Policy.parse(addresses[signer]) for signer in signers]
+        needed = [known[signer] for signer in signers]
+        for name in {name for policy in needed for name in policy.signers} & by_name.keys() - made.keys():
+            made[name] = by_name[name].sign_message(self.message(ledger))
+        addresses = list(map(format_address, signers))
+        if not issuer and all(address in made for address in addresses):
+            return SignedPayment(self, tuple(made[address] for address in addresses))
         return SignedPayment.decode(self.body + _proofs.encode(needed, made, self.expiry, issuer))
 
     def _check_shape(self) -> None:
