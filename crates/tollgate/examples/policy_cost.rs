@@ -47,7 +47,7 @@ impl Owner {
     }
 
     fn output(&self, amount: usize) -> Output {
-        Output { owner: self.policy.owner(), amount: Amount::new(amount as u64).expect("it is positive") }
+        Output::new(self.policy.owner(), Amount::new(amount as u64).expect("it is positive"))
     }
 }
 
@@ -109,8 +109,8 @@ async fn one_by_one(client: &Client, payments: &[SignedPayment]) -> Result<Strin
 async fn flood(cluster: &LocalCluster, client: &Client, name: &str, owners: Vec<Owner>) -> Result<()> {
     let ledger = cluster.ledger()?;
     let input = |(index, owner): (u16, &Owner)| {
-        let Output { owner, amount } = owner.output(1);
-        Input { coin: PaymentId([0; 32]).coin(index), owner, amount }
+        let Output { owner, amount, .. } = owner.output(1);
+        Input::new(PaymentId([0; 32]).coin(index), owner, amount)
     };
     let costly = spend(ledger, &owners, (0..).zip(&owners).map(input).collect())?;
     let (bytes, check) = (costly.bytes().len(), check_us(ledger, std::slice::from_ref(&costly)));

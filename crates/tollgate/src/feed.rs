@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tollgate_client::feed::{Accepted, FeedCursor, FeedReader, IdRange, OwnerFilter};
 use tollgate_client::{Client, ConnectArgs, Error};
-use tollgate_payment::{Address, Output, Payee, SignedPayment, owners_in};
+use tollgate_payment::{Address, Payee, SignedPayment, owners_in};
 
 /// How often the cursor is saved, and progress reported.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -176,8 +176,7 @@ fn describe(accepted: &Accepted, as_json: bool) -> Result<String> {
     if !as_json {
         let time =
             humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(*timestamp));
-        let outputs =
-            payment.outputs().map(|Output { owner, amount }| format!("{amount} to {}", Address(owner)));
+        let outputs = payment.outputs().map(|it| format!("{} to {}", it.money(), Address(it.owner)));
         return Ok(format!("{time}  {id}  {kind:8}  {}", Vec::from_iter(outputs).join(", ")));
     }
     // Amounts are strings, as in the HTTP API, since many JSON readers round large numbers.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_coins::{CoinTable, CoinTag, TagKey};
-use tollgate_payment::{Amount, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Asset, PaymentId, PublicKey};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,7 +32,7 @@ impl Bench {
         if self.one_slot {
             id[..2].fill(0);
         }
-        TagKey([7; 16]).tag(&PaymentId(id).coin(number as u16 % 2), &PublicKey(id))
+        TagKey([7; 16]).tag(&PaymentId(id).coin(number as u16 % 2), &PublicKey(id), Asset::FOUNDING)
     }
 
     /// Does what a replica does to apply an entry: prefetches the coins, checks and spends the oldest, and creates new

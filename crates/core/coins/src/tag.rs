@@ -4,13 +4,13 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher24;
-use tollgate_payment::{CoinId, PublicKey};
+use tollgate_payment::{Asset, CoinId, PublicKey};
 
 const MAC_BITS: u32 = 96;
 const MAC_BYTES: usize = MAC_BITS as usize / 8;
 pub(crate) const MESSAGE_BYTES: usize = 62;
 
-/// The 32-bit prefix of a coin's ID, and then 96 bits of a MAC of the rest of the ID and the owner.
+/// The 32-bit prefix of a coin's ID, and then 96 bits of a MAC of the rest of the ID, the owner and the asset.
 ///
 /// Tags sort by prefix, as shards divide IDs, so a table can be split anywhere. A made-up input matches a given coin
 /// with a chance of 2⁻⁹⁵, and without the key each guess takes a request to the cluster.
@@ -65,21 +65,24 @@ pub struct TagKey(pub [u8; 16]);
 impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
     #[inline]
-    pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> CoinTag {
-        CoinTag::new(
-            coin.payment.prefix(),
-            SipHasher24::new_with_key(&self.0).hash(&message(coin, owner)).as_u128(),
-        )
+    pub fn tag(&self, coin: &CoinId, owner: &PublicKey, asset: Asset) -> CoinTag {
+        let length = if asset.is_founding() { MESSAGE_BYTES } else { MESSAGE_BYTES + size_of::<Asset>() };
+        let mac = SipHasher24::new_with_key(&self.0).hash(&message(coin, owner, asset)[..length]);
+        CoinTag::new(coin.payment.prefix(), mac.as_u128())
     }
 }
 
 /// What the MAC covers. The tag holds the prefix in the clear, and leaving it out saves two rounds of SipHash.
+///
+/// The founding asset is left off. Any other lengthens the message: if it were mixed into the owner instead, a payer could create a
+/// founding coin for the mixed owner, and spend that as the other asset.
 #[inline]
-pub(crate) fn message(coin: &CoinId, owner: &PublicKey) -> [u8; MESSAGE_BYTES] {
-    let mut message = [0; MESSAGE_BYTES];
+fn message(coin: &CoinId, owner: &PublicKey, asset: Asset) -> [u8; MESSAGE_BYTES + size_of::<Asset>()] {
+    let mut message = [0; _];
     message[..32].copy_from_slice(&owner.0);
     message[32..60].copy_from_slice(&coin.payment.0[4..]);
-    message[60..].copy_from_slice(&coin.index.to_le_bytes());
+    message[60..62].copy_from_slice(&coin.index.to_le_bytes());
+    message[62..].copy_from_slice(&asset.to_bytes());
     message
 }
 
@@ -96,10 +99,18 @@ mod tests {
     use super::*;
 
     fn tag_of(bytes: [u8; 82]) -> CoinTag {
+        tag_in(bytes, "")
+    }
+
+    fn tag_in(bytes: [u8; 82], asset: &str) -> CoinTag {
         let (key, rest) = bytes.split_first_chunk().unwrap();
         let (id, rest) = rest.split_first_chunk().unwrap();
         let (owner, index) = rest.split_first_chunk().unwrap();
-        TagKey(*key).tag(&PaymentId(*id).coin(u16::from_le_bytes([index[0], index[1]])), &PublicKey(*owner))
+        TagKey(*key).tag(
+            &PaymentId(*id).coin(u16::from_le_bytes([index[0], index[1]])),
+            &PublicKey(*owner),
+            asset.parse().unwrap(),
+        )
     }
 
     /// Tags are in checkpoints, so they must be the same on every machine and in every release.
@@ -109,6 +120,21 @@ mod tests {
             format!("{:032x}", tag_of(std::array::from_fn(|at| at as u8)).0),
             "10111213defd1855a05663c8cc2e85b7"
         );
+    }
+
+    #[test]
+    fn the_tag_of_another_asset_never_changes() {
+        assert_eq!(
+            format!("{:032x}", tag_in(std::array::from_fn(|at| at as u8), "EUR").0),
+            "10111213440afd8db833403b2358d6d8"
+        );
+    }
+
+    #[test]
+    fn every_character_of_the_asset_counts() {
+        let tags =
+            ["", "A", "B", "AB", "ABCDEFG", "ABCDEFGH", "ABCDEFGI"].map(|asset| tag_in([0; 82], asset));
+        assert_eq!(std::collections::BTreeSet::from(tags).len(), tags.len());
     }
 
     #[test]

@@ -2,7 +2,9 @@
 //!
 //! Made one by one, tags were a tenth of a lane's instructions
 //! (journal/decisions/batches.md). No library has SipHash for several messages, so its rounds are written out here, for a message of this
-//! one length. A test holds them to [`TagKey::tag`].
+//! one length. A test holds them to [`TagKey::tag`], which also makes the tags of registered assets, whose messages are longer.
+
+use tollgate_payment::{Asset, CoinId, PaymentId, PublicKey};
 
 use crate::tag::MESSAGE_BYTES;
 use crate::{CoinTag, TagKey};
@@ -24,6 +26,8 @@ struct Block {
 pub struct Tagger {
     blocks: Vec<Block>,
     waiting: usize,
+    /// The waiting coins that are not of the founding asset, each with its place.
+    others: Vec<(usize, CoinId, PublicKey, Asset)>,
 }
 
 impl Tagger {
@@ -35,7 +39,10 @@ impl Tagger {
 
     /// Adds the coin that is this output of this parent.
     #[inline(always)]
-    pub fn push(&mut self, parent: &[u8; 32], index: u16, owner: &[u8; 32]) {
+    pub fn push(&mut self, parent: &[u8; 32], index: u16, owner: &[u8; 32], asset: Asset) {
+        if !asset.is_founding() {
+            self.push_other(parent, index, owner, asset);
+        }
         if self.waiting / LANES >= self.blocks.len() {
             self.grow();
         }
@@ -56,15 +63,23 @@ impl Tagger {
         self.finish_with(fastest(), key, tags);
     }
 
-    fn finish_with(&mut self, hash: BlockHasher, key: &TagKey, tags: &mut Vec<CoinTag>) {
-        let (key, end) = (u128::from_le_bytes(key.0), tags.len() + self.waiting);
+    fn finish_with(&mut self, hash: BlockHasher, tag_key: &TagKey, tags: &mut Vec<CoinTag>) {
+        let (key, end) = (u128::from_le_bytes(tag_key.0), tags.len() + self.waiting);
         for block in &self.blocks[..self.waiting.div_ceil(LANES)] {
             let [low, high] = hash([key as u64, (key >> 64) as u64], &block.message);
             let mac = |lane: usize| u128::from(high[lane]) << 64 | u128::from(low[lane]);
             tags.extend((0..LANES).map(|lane| CoinTag::new(block.prefixes[lane], mac(lane))));
         }
         tags.truncate(end);
+        for (place, coin, owner, asset) in self.others.drain(..) {
+            tags[end - self.waiting + place] = tag_key.tag(&coin, &owner, asset);
+        }
         self.waiting = 0;
+    }
+
+    #[inline(never)]
+    fn push_other(&mut self, parent: &[u8; 32], index: u16, owner: &[u8; 32], asset: Asset) {
+        self.others.push((self.waiting, PaymentId(*parent).coin(index), PublicKey(*owner), asset));
     }
 
     #[cold]
@@ -157,21 +172,21 @@ impl SipState {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::{PaymentId, PublicKey};
 
     use super::*;
 
     proptest! {
         /// Replicas on different processors must agree, so every hasher is checked.
         #[test]
-        fn tags_are_those_that_are_made_one_by_one(key: [u8; 16], coins in vec(any::<([u8; 32], u16, [u8; 32])>(), 0..100)) {
-            let coins = Vec::from_iter(coins.into_iter().map(|(id, index, owner)| (PaymentId(id).coin(index), PublicKey(owner))));
-            let expected = Vec::from_iter(coins.iter().map(|(coin, owner)| TagKey(key).tag(coin, owner)));
+        fn tags_are_those_that_are_made_one_by_one(key: [u8; 16], coins in vec(any::<([u8; 32], u16, [u8; 32], bool)>(), 0..100)) {
+            let asset = |is_founding| if is_founding { Asset::FOUNDING } else { "EUR".parse().unwrap() };
+            let coins = Vec::from_iter(coins.into_iter().map(|(id, index, owner, it)| (PaymentId(id).coin(index), PublicKey(owner), asset(it))));
+            let expected = Vec::from_iter(coins.iter().map(|(coin, owner, asset)| TagKey(key).tag(coin, owner, *asset)));
             for hasher in hashers() {
-                let (mut tagger, mut tags) = (Tagger::default(), Vec::new());
-                coins.iter().for_each(|(coin, owner)| tagger.push(&coin.payment.0, coin.index, &owner.0));
+                let (mut tagger, mut tags) = (Tagger::default(), vec![CoinTag(0)]);
+                coins.iter().for_each(|(coin, owner, asset)| tagger.push(&coin.payment.0, coin.index, &owner.0, *asset));
                 tagger.finish_with(hasher, &TagKey(key), &mut tags);
-                prop_assert_eq!(&tags, &expected);
+                prop_assert_eq!(&tags[1..], &expected);
             }
         }
     }

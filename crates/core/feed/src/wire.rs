@@ -101,6 +101,7 @@ impl From<&FeedRequest> for v1::FeedRequest {
             owner_range: write_range(owners.range),
             token_owners: false,
             may_skip_archived: *may_skip_archived,
+            max_version: tollgate_payment::MAX_VERSION.into(),
         }
     }
 }

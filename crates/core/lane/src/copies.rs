@@ -91,7 +91,7 @@ mod tests {
     const ACCEPTED: ClientResponse = ClientResponse::Submit(Verdict::Accepted);
 
     fn signed(nonce: u64, signature: u8) -> Payment {
-        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+        let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
         let mint = Draft::mint(nonce, vec![output]).seal().unwrap();
         mint.with_signatures(&[[signature; 64]]).unwrap().into_payment()
     }

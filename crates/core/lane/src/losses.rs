@@ -122,7 +122,7 @@ mod tests {
     use super::*;
 
     fn mint(expiry: u32) -> Payment {
-        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+        let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
         Draft::mint(0, vec![output]).expiring(Expiry(expiry)).seal().unwrap()
     }
 

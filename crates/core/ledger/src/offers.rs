@@ -188,7 +188,7 @@ mod tests {
 
     /// An Offer that claims two inputs, and their grants.
     fn offered(time_us: u64) -> (Write, [Grant; 2]) {
-        let output = |amount| Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() };
+        let output = |amount| Output::new(PublicKey([1; 32]), Amount::new(amount).unwrap());
         let parent = Draft::mint(0, vec![output(1); 2]).seal().unwrap();
         let payment = Draft::repeatable_transfer(vec![parent.spend(0), parent.spend(1)], vec![output(2)])
             .seal()

@@ -8,7 +8,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
 use tollgate_coins::prefetch_at;
-use tollgate_payment::{Amount, Checksum, CoinId, Input, Payment, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Asset, Checksum, CoinId, Input, Payment, PaymentId, PublicKey};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, Timestamp};
 
@@ -198,6 +198,9 @@ impl RequestWriter {
                 self.put_coin(&input.coin);
                 self.put(&input.owner.0);
                 self.put(&input.amount.get().to_le_bytes());
+                if !input.asset.is_founding() {
+                    self.put(&input.asset.to_bytes());
+                }
                 CLAIM
             }
             Op::Write(Write::Commit { payment, ticket, claimed, after })
@@ -312,7 +315,10 @@ impl RequestView<'_> {
             CLAIM => {
                 let ((payment, ticket), coin, owner) =
                     (body.attempt()?, body.coin()?, PublicKey(body.take()?));
-                let input = Input { coin, owner, amount: Amount::new(body.number()?)? };
+                let amount = Amount::new(body.number()?)?;
+                let asset =
+                    if body.0.is_empty() { Asset::FOUNDING } else { Asset::from_bytes(body.take()?)? };
+                let input = Input { coin, owner, amount, asset };
                 as_op(Write::Claim { payment, ticket, input })
             }
             COMMIT => {
@@ -402,7 +408,7 @@ mod tests {
     use super::*;
 
     fn examples() -> Vec<ShardRequest> {
-        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(300).unwrap() };
+        let output = Output::new(PublicKey([1; 32]), Amount::new(300).unwrap());
         let input = Draft::mint(0, vec![output; 2]).seal().unwrap().spend(1);
         let signed = Draft::repeatable_transfer(vec![input], vec![output])
             .seal()

@@ -35,7 +35,7 @@ fn step<T>(work: impl FnOnce() -> T) -> T {
 }
 
 fn output(amount: u64) -> Output {
-    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() }
+    Output::new(PublicKey([1; 32]), Amount::new(amount).unwrap())
 }
 
 fn commit(payment: &Payment) -> Write {

@@ -54,6 +54,7 @@ fn a_false_statement_about_a_coin_is_refused_for_good() {
     let coin = leader.mint(1);
     for (input, obstacle) in [
         (Input { owner: PublicKey([9; 32]), ..coin }, Obstacle::Spent { spender: None }),
+        (coin.of("EUR".parse().unwrap()), Obstacle::Spent { spender: None }),
         (Input { amount: Amount::new(11).unwrap(), ..coin }, Obstacle::Invalid(RejectReason::WrongAmount)),
         (Input { coin: coin.coin.payment.coin(1), ..coin }, Obstacle::Invalid(RejectReason::NoSuchOutput)),
     ] {
@@ -247,7 +248,7 @@ fn claims_and_dead_tickets_go_with_their_range() {
 #[test]
 fn an_entry_holds_no_more_memory_than_its_length() {
     let mut leader = TestLeader::new();
-    let output = tollgate_payment::Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = tollgate_payment::Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let mint = tollgate_payment::Draft::mint(1, vec![output; 1000]).seal().unwrap();
     assert_eq!(leader.call(commit(&mint, 1)), Some(ShardReply::Accepted));
     let entry = leader.log.last().unwrap();

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 ///
 /// Once a release has this format, no type in it may change. CONTRIBUTING.md says how to begin the next.
 pub const FORMAT: u16 = 27;
+/// From this format on, payments may be of version 2, and assets may be registered.
+pub const ASSETS_FORMAT: u16 = 27;
 
 /// The formats that a build, or a process, can work in. Both ends count.
 #[derive(

@@ -641,7 +641,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
         RetryReason::Expiring | RetryReason::TooEarly | RetryReason::NotIssuer => 500,
         RetryReason::ArchiveUnavailable => 200,
-        RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
+        RetryReason::LedgerFull | RetryReason::ExpiryTooFar | RetryReason::NotUpgraded => 5000,
     };
     Retry::new(reason, after_ms)
 }

@@ -62,7 +62,7 @@ fn made_at_ms(number: u64) -> u64 {
 }
 
 fn payment(number: u64) -> Payment {
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     Draft::mint(number, vec![output]).expiring(Expiry(300 + made_at_ms(number) as u32 / 1000)).seal().unwrap()
 }
 

@@ -589,8 +589,7 @@ mod tests {
 
     /// What a client is told if its payment's shard gives this reply just before the deadline, and no other.
     fn reason_at_the_deadline(parked: ShardReply) -> Option<RetryReason> {
-        let output =
-            Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
+        let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
         let payment = Draft::repeatable_transfer(vec![coin], vec![output]).seal().unwrap();
         let mut validator = beside_one_shard();
@@ -613,8 +612,7 @@ mod tests {
 
     #[test]
     fn clones_that_jump_past_one_floor_give_rivals_different_tickets() {
-        let output =
-            Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
+        let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
         let floor = Ticket { time_us: 60_000_000, validator: 0 };
         let [first, second] = [1, 2].map(|clone| {

@@ -48,8 +48,8 @@ fn cost_us(verifier: &mut Verifier, payments: &[SignedPayment], size: usize, for
 fn payment(ledger: &Ledger, forged: bool) -> SignedPayment {
     let key = SecretKey::from_seed(&rand::random());
     let (owner, amount) = (key.public(), Amount::new(1).unwrap());
-    let input = Input { coin: PaymentId(rand::random()).coin(0), owner, amount };
-    let payment = Draft::repeatable_transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+    let input = Input::new(PaymentId(rand::random()).coin(0), owner, amount);
+    let payment = Draft::repeatable_transfer(vec![input], vec![Output::new(owner, amount)]).seal().unwrap();
     let digest = if forged { [0; 32] } else { payment.digest() };
     payment.with_signatures(&[key.sign(&ledger.id, &digest)]).unwrap()
 }

@@ -1,7 +1,7 @@
 //! Putting a payment together.
 
-use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
-use crate::{Expiry, Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, tail_bytes};
+use crate::{Expiry, Input, InvalidPayment, Output, Payment, PaymentKind, Placement, TransferKey};
 
 /// A payment with more outputs than this is placed by its digest, so that one slot does not gather all the
 /// coins.
@@ -20,6 +20,7 @@ pub struct Draft {
     pub outputs: Vec<Output>,
     /// What the payment is for, such as the reference of a [`PaymentRequest`](crate::PaymentRequest).
     pub reference: Vec<u8>,
+    pub key: Option<TransferKey>,
 }
 
 /// What a new transfer draws its nonce from. Larger ones mark a wallet's receipts.
@@ -44,6 +45,7 @@ impl Draft {
             inputs,
             outputs,
             reference: Vec::new(),
+            key: None,
         }
     }
 
@@ -80,14 +82,21 @@ impl Draft {
     pub fn encode(&self) -> Result<Vec<u8>, InvalidPayment> {
         let reference = u8::try_from(self.reference.len()).map_err(|_| InvalidPayment::ReferenceTooLong)?;
         let records = self.inputs.len() * INPUT_BYTES + self.outputs.len() * OUTPUT_BYTES;
-        let mut body = Vec::with_capacity(HEADER_BYTES + records + self.reference.len());
+        let assets = self.inputs.iter().map(|it| it.asset).chain(self.outputs.iter().map(|it| it.asset));
+        let version = if self.key.is_none() && assets.clone().all(|it| it.is_founding()) { 1 } else { 2 };
+        let tail = tail_bytes(version, self.inputs.len() + self.outputs.len());
+        let mut body = Vec::with_capacity(HEADER_BYTES + records + self.reference.len() + tail);
         let inputs = self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?;
         let outputs = self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?;
-        let flags = [VERSION, self.kind as u8, self.placement as u8, reference];
+        let flags = [version, self.kind as u8, self.placement as u8, reference];
         body.extend(encode_header(flags, [inputs, outputs], self.nonce, self.expiry));
         self.inputs.iter().for_each(|input| body.extend(input.to_bytes()));
         self.outputs.iter().for_each(|output| body.extend(output.to_bytes()));
         body.extend(&self.reference);
+        if tail > 0 {
+            body.extend(self.key.map(TransferKey::to_bytes).unwrap_or_default());
+            body.extend(assets.flat_map(|it| it.to_bytes()));
+        }
         Ok(body)
     }
 }
@@ -111,8 +120,7 @@ pub(crate) fn encode_header(
 impl Input {
     #[inline]
     pub(crate) fn to_bytes(self) -> [u8; INPUT_BYTES] {
-        let spent = Output { owner: self.owner, amount: self.amount };
-        joined([&self.coin.payment.0, &self.coin.index.to_be_bytes(), &spent.to_bytes()])
+        joined([&self.coin.payment.0, &self.coin.index.to_be_bytes(), &self.output().to_bytes()])
     }
 }
 

@@ -3,7 +3,8 @@
 use thiserror::Error;
 
 use crate::{
-    InvalidPolicy, MAX_INPUTS, MAX_OUTPUTS, MAX_PROOF_BYTES, MAX_REFERENCE_BYTES, RejectReason, Rejection,
+    Asset, InvalidPolicy, MAX_INPUTS, MAX_OUTPUTS, MAX_PROOF_BYTES, MAX_REFERENCE_BYTES, RejectReason,
+    Rejection,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
@@ -18,6 +19,10 @@ pub enum ParseError {
     CoinId,
     #[error("an amount is a whole number from 1 to {}", u64::MAX)]
     Amount,
+    #[error("an asset's code is 1 to 8 capital letters and digits, and begins with a letter")]
+    Asset,
+    #[error("a transfer key is 32 hexadecimal digits, not all zero")]
+    TransferKey,
     #[error(
         "a payment request is tollgate:ADDRESS?amount=N&reference=TEXT&ledger=ID; in a shell, put it in quotes"
     )]
@@ -51,6 +56,12 @@ pub enum InvalidPayment {
     TooManyInputs,
     #[error("there are more than {MAX_OUTPUTS} outputs")]
     TooManyOutputs,
+    #[error("an asset's code is malformed")]
+    BadAsset,
+    #[error("a payment with no key and only the founding asset must be of version 1")]
+    NeedlessVersion,
+    #[error("a mint or a redemption has only one asset")]
+    MixedAssets,
     #[error("there are no inputs")]
     NoInputs,
     #[error("there are no outputs")]
@@ -65,8 +76,8 @@ pub enum InvalidPayment {
     RepeatedInput(u16),
     #[error("the amounts add up to more than {}", u64::MAX)]
     Overflow,
-    #[error("the inputs add up to {inputs} and the outputs to {outputs}")]
-    Unbalanced { inputs: u64, outputs: u64 },
+    #[error("the inputs add up to {} and the outputs to {}", .asset.show(.inputs), .asset.show(.outputs))]
+    Unbalanced { asset: Asset, inputs: u64, outputs: u64 },
     #[error("anybody could spend output {0}, since its owner is a weak key")]
     WeakOwner(u16),
     #[error("exactly {expected} signatures must follow the payment")]
@@ -89,6 +100,8 @@ impl From<InvalidPayment> for Rejection {
         use {InvalidPayment as Invalid, RejectReason as Reason};
         let (reason, input) = match invalid {
             Invalid::Truncated | Invalid::Kind(_) | Invalid::Placement(_) => (Reason::Malformed, None),
+            Invalid::BadAsset | Invalid::NeedlessVersion => (Reason::Malformed, None),
+            Invalid::MixedAssets => (Reason::MixedAssets, None),
             Invalid::Version(_) => (Reason::UnsupportedVersion, None),
             Invalid::ReferenceTooLong => (Reason::ReferenceTooLong, None),
             Invalid::TooManyInputs => (Reason::TooManyInputs, None),

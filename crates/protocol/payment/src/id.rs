@@ -190,6 +190,37 @@ impl FromStr for Amount {
 
 as_text!(Amount);
 
+/// What a payer may put in a payment, to know it again by. The ledger gives it no meaning.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferKey([u8; 16]);
+
+impl TransferKey {
+    /// `None` for all zeros, which a payment without a key has.
+    pub fn new(bytes: [u8; 16]) -> Option<Self> {
+        (bytes != [0; 16]).then_some(Self(bytes))
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0
+    }
+}
+
+impl fmt::Display for TransferKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for TransferKey {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        hex::FromHex::from_hex(text).ok().and_then(Self::new).ok_or(ParseError::TransferKey)
+    }
+}
+
+as_text!(TransferKey);
+
 /// Parses plain decimal digits. The standard parser would also take a sign.
 pub(crate) fn digits<T: FromStr>(text: &str) -> Option<T> {
     text.bytes().all(|byte| byte.is_ascii_digit()).then(|| text.parse().ok())?

@@ -5,7 +5,9 @@
 //! the payment itself. Only the ledger can say whether its coins exist.
 
 mod address;
+mod asset;
 mod checksum;
+mod coin;
 mod draft;
 mod error;
 mod expiry;
@@ -27,11 +29,13 @@ mod signed;
 mod verify;
 
 pub use address::Address;
+pub use asset::{Asset, AssetInfo, Issued, Money, Sums, Supply};
 pub use checksum::Checksum;
+pub use coin::{Input, Output};
 pub use draft::{Draft, RANDOM_NONCES};
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};
-pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
+pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey, TransferKey};
 pub use issuer::Issuer;
 pub use keys::{Ledger, SecretKey, Signature};
 pub use messages::{
@@ -40,7 +44,7 @@ pub use messages::{
 };
 pub use packing::{Packer, Unpacker};
 pub use payment::{
-    Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
+    Header, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_VERSION, Payment, PaymentKind, Placement,
     owners_in, slot_of,
 };
 pub use policy::{

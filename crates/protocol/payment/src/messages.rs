@@ -6,14 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Input, Output, PaymentId};
+use crate::{Input, Output, Payment, PaymentId};
 
 /// `P` is the form of the payment: raw bytes on arrival, and a checked `Payment` after validation.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ClientRequest<P> {
     Submit(P),
     Status(PaymentId),
-    /// Is this coin, with this owner and amount, unspent?
+    /// Is this coin, with this owner, amount and asset, unspent?
     Coin(Input),
 }
 
@@ -35,6 +35,18 @@ impl<P> ClientRequest<P> {
             Self::Submit(_) => ClientResponse::Submit(Verdict::Retry(retry)),
             Self::Status(_) => ClientResponse::Status(PaymentStatus::Unavailable(retry)),
             Self::Coin(_) => ClientResponse::Coin(CoinStatus::Unavailable(retry)),
+        }
+    }
+}
+
+impl ClientRequest<Payment> {
+    /// Whether it names a transfer key, or an asset other than the founding one.
+    #[inline]
+    pub fn needs_version_2(&self) -> bool {
+        match self {
+            Self::Submit(payment) => payment.version() > 1,
+            Self::Coin(coin) => !coin.asset.is_founding(),
+            Self::Status(_) => false,
         }
     }
 }
@@ -106,7 +118,7 @@ pub enum PaymentLookup {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CoinStatus {
     Unspent(Output),
-    /// Final: the coin is spent, or there never was one with this owner and amount.
+    /// Final: the coin is spent, or there never was one with this owner, amount and asset.
     SpentOrMissing,
     /// Its parent is not accepted so far.
     NotFound,
@@ -206,6 +218,7 @@ reasons!(RejectReason {
     MaybeLost = "maybe_lost", "the ledger lacks the payment for good, but may have accepted it before a restore";
     BadProof = "bad_proof", "a proof is malformed or too large, or its policy is not the owner's";
     PolicyUnmet = "policy_unmet", "the signatures and the expiry do not meet a policy";
+    MixedAssets = "mixed_assets", "a mint or a redemption has more than one asset";
 });
 
 reasons!(RetryReason {
@@ -222,4 +235,5 @@ reasons!(RetryReason {
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
     TooEarly = "too_early", "the ledger's time has not reached that of a policy, or the start of a new issuer";
     NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now";
+    NotUpgraded = "not_upgraded", "the cluster takes assets and transfer keys only once `tollgate upgrade` has raised its format";
 });

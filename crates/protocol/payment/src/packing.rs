@@ -4,7 +4,7 @@
 //! The rest is digests, keys and signatures, which nothing can shorten.
 
 use crate::draft::encode_header;
-use crate::payment::SIGNATURE_BYTES;
+use crate::payment::{SIGNATURE_BYTES, tail_bytes};
 use crate::{Amount, OutputRecord, Payment, PaymentId};
 
 /// The packer and the unpacker each cache this many recent IDs and keys (*names*), each at the index that its middle
@@ -69,7 +69,7 @@ impl Packer {
             self.output(input.spent());
         }
         payment.outputs_in_place().for_each(|output| self.output(output));
-        self.verbatim(&payment.submission()[payment.body().len() - payment.reference().len()..]);
+        self.verbatim(&payment.submission()[payment.reference_start()..]);
     }
 
     #[inline(always)]
@@ -130,9 +130,10 @@ impl<'a> Unpacker<'a> {
 
     /// Appends a payment's submission to `to`, and returns its ID.
     pub fn payment(&mut self, to: &mut Vec<u8>) -> &'a IdOrKey {
-        let (id, flags @ [.., reference_bytes]) = (self.name(), *self.take::<FLAGS_BYTES>());
+        let (id, flags @ [version, .., reference_bytes]) = (self.name(), *self.take::<FLAGS_BYTES>());
         let (inputs, outputs) = (self.number() as u16, self.number() as u16);
-        let rest = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
+        let tail = tail_bytes(version, usize::from(inputs) + usize::from(outputs));
+        let rest = usize::from(reference_bytes) + tail + self.number() as usize * SIGNATURE_BYTES;
         to.extend_from_slice(&encode_header(
             flags,
             [inputs, outputs],

@@ -1,7 +1,8 @@
 //! The canonical form of a payment, and the rules that it must obey.
 //!
 //! Every field has a fixed width, so a payment is kept as its bytes and read in place. There is one
-//! encoding of each payment, and `docs/protocol.md` describes it.
+//! encoding of each payment, and `docs/protocol.md` describes it. Version 2 is version 1 with a *tail* after the
+//! reference: a transfer key, and the asset of each input and then of each output.
 
 use std::{fmt, ops::Deref};
 
@@ -11,16 +12,19 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
+use crate::asset::ASSET_BYTES;
 use crate::proof::{MARKER, MAX_PROOF_BYTES};
 use crate::{
-    Amount, Checksum, CoinId, Expiry, InputRecord, InvalidPayment, OutputRecord, PaymentId, PublicKey,
+    Amount, Asset, Checksum, Expiry, Input, InputRecord, InvalidPayment, Money, Output, OutputRecord,
+    PaymentId, PublicKey, Sums, TransferKey,
 };
 
 pub const MAX_INPUTS: usize = 2048;
 pub const MAX_OUTPUTS: usize = 2048;
 pub const MAX_REFERENCE_BYTES: usize = 64;
+pub const MAX_VERSION: u8 = 2;
 
-pub(crate) const VERSION: u8 = 1;
+const KEY_BYTES: usize = size_of::<TransferKey>();
 pub(crate) const HEADER_BYTES: usize = 20;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
@@ -30,11 +34,11 @@ const KINDS: [PaymentKind; 3] = [PaymentKind::Transfer, PaymentKind::Mint, Payme
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentKind {
-    /// The outputs add up to the inputs.
+    /// The outputs add up to the inputs, in each asset.
     Transfer = 0,
-    /// No inputs. The issuer signs.
+    /// No inputs, and one asset, whose issuer signs.
     Mint = 1,
-    /// The outputs add up to less than the inputs, and the rest leaves the ledger. The issuer signs too.
+    /// The outputs add up to less than the inputs, and the rest leaves the ledger. It has one asset, whose redeemer signs too.
     Redeem = 2,
 }
 
@@ -46,24 +50,6 @@ pub enum Placement {
     Scatter = 0,
     /// To the slot of the first input, which then needs no claim.
     Follow = 1,
-}
-
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
-pub struct Output {
-    pub owner: PublicKey,
-    pub amount: Amount,
-}
-
-/// A coin, with the payer's statement of its owner and amount. The coin's shard checks the statement.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
-pub struct Input {
-    pub coin: CoinId,
-    pub owner: PublicKey,
-    pub amount: Amount,
 }
 
 /// A payment that obeys the rules. Cloning it is cheap.
@@ -197,9 +183,15 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     /// The canonical encoding.
     #[inline]
     pub fn body(&self) -> &[u8] {
-        let (inputs, outputs) = (usize::from(self.input_count()), usize::from(self.output_count()));
-        &self.bytes
-            [..HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(self.bytes[3])]
+        let tail =
+            tail_bytes(self.version(), usize::from(self.input_count()) + usize::from(self.output_count()));
+        &self.bytes[..self.tail_start() + tail]
+    }
+
+    /// 2 if it has a key, or an asset other than the founding one, and otherwise 1.
+    #[inline]
+    pub fn version(&self) -> u8 {
+        self.bytes[0]
     }
 
     /// The body and then the signatures that it came with, exactly as they were sent.
@@ -218,7 +210,7 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         KINDS[usize::from(self.bytes[1])]
     }
 
-    /// Whether the issuer must sign it.
+    /// Whether its asset's issuer or redeemer must sign it.
     #[inline]
     pub fn needs_issuer(&self) -> bool {
         self.kind() != PaymentKind::Transfer
@@ -233,8 +225,11 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     }
 
     pub fn reference(&self) -> &[u8] {
-        let body = self.body();
-        &body[body.len() - usize::from(body[3])..]
+        &self.bytes[self.reference_start()..self.tail_start()]
+    }
+
+    pub fn key(&self) -> Option<TransferKey> {
+        TransferKey::new(*self.body()[self.tail_start()..].first_chunk()?)
     }
 
     #[inline]
@@ -251,24 +246,28 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     /// If there is no input at `position`.
     #[inline]
     pub fn input(&self, position: u16) -> Input {
-        read_input(&self.input_records()[usize::from(position)])
+        read_input(
+            &self.input_records()[usize::from(position)],
+            asset_at(self.assets_from(0), position.into()),
+        )
     }
 
     /// # Panics
     /// If there is no output at `index`.
     #[inline]
     pub fn output(&self, index: u16) -> Output {
-        read_output(&self.output_records()[usize::from(index)]).expect("the rules forbid zero")
+        let asset = asset_at(self.assets_from(self.input_count()), index.into());
+        read_output(&self.output_records()[usize::from(index)], asset).expect("the rules forbid zero")
     }
 
     #[inline]
     pub fn inputs(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
-        self.input_records().iter().map(read_input)
+        self.inputs_in_place().map(|InputRecord(bytes, asset)| read_input(bytes, asset))
     }
 
     #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output> + Clone {
-        self.output_records().iter().map(|bytes| read_output(bytes).expect("the rules forbid zero"))
+        self.outputs_in_place().map(|it| read_output(it.0, it.1).expect("the rules forbid zero"))
     }
 
     #[inline]
@@ -277,36 +276,62 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     }
 
     #[inline]
-    pub fn inputs_in_place(&self) -> impl Iterator<Item = InputRecord<'_>> {
-        self.input_records().iter().map(InputRecord)
+    pub fn inputs_in_place(&self) -> impl ExactSizeIterator<Item = InputRecord<'_>> + Clone {
+        let assets = self.assets_from(0);
+        self.input_records()
+            .iter()
+            .enumerate()
+            .map(move |(at, bytes)| InputRecord(bytes, asset_at(assets, at)))
     }
 
     #[inline]
-    pub fn outputs_in_place(&self) -> impl Iterator<Item = OutputRecord<'_>> {
-        self.output_records().iter().map(OutputRecord)
+    pub fn outputs_in_place(&self) -> impl ExactSizeIterator<Item = OutputRecord<'_>> + Clone {
+        let assets = self.assets_from(self.input_count());
+        self.output_records()
+            .iter()
+            .enumerate()
+            .map(move |(at, bytes)| OutputRecord(bytes, asset_at(assets, at)))
     }
 
     /// The input by which a later payment would spend this one's output `index`.
     #[inline]
     pub fn spend(&self, index: u16) -> Input {
-        let Output { owner, amount } = self.output(index);
-        Input { coin: self.id.coin(index), owner, amount }
+        self.output(index).at(self.id.coin(index))
     }
 
     /// The coins that it creates, one for each output.
     #[inline]
     pub fn coins(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
-        let spend =
-            |(index, Output { owner, amount })| Input { coin: self.id.coin(index as u16), owner, amount };
-        self.outputs().enumerate().map(spend)
+        self.outputs().enumerate().map(|(index, output)| output.at(self.id.coin(index as u16)))
     }
 
-    pub fn input_sum(&self) -> u64 {
-        self.inputs().map(|input| input.amount.get()).sum()
+    pub fn input_sums(&self) -> Sums {
+        self.inputs().map(|it| it.money()).collect()
     }
 
-    pub fn output_sum(&self) -> u64 {
-        self.outputs().map(|output| output.amount.get()).sum()
+    pub fn output_sums(&self) -> Sums {
+        self.outputs().map(|it| it.money()).collect()
+    }
+
+    pub fn input_sum(&self, asset: Asset) -> u64 {
+        self.inputs().filter(|it| it.asset == asset).map(|it| it.amount.get()).sum()
+    }
+
+    pub fn output_sum(&self, asset: Asset) -> u64 {
+        self.outputs().filter(|it| it.asset == asset).map(|it| it.amount.get()).sum()
+    }
+
+    /// The asset of its first input or output, which is the only one of a mint or a redemption.
+    #[inline]
+    pub fn first_asset(&self) -> Asset {
+        asset_at(self.assets_from(0), 0)
+    }
+
+    /// What a mint adds to the ledger, or a redemption removes.
+    #[inline]
+    pub fn issued(&self) -> Option<Money> {
+        let asset = self.needs_issuer().then(|| self.first_asset())?;
+        Some(Money { amount: Amount::new(self.input_sum(asset).abs_diff(self.output_sum(asset)))?, asset })
     }
 
     /// The position of each distinct owner's first input, in order. Signatures come in this order.
@@ -330,8 +355,34 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         &self.bytes[start..].as_chunks().0[..usize::from(self.output_count())]
     }
 
+    #[inline]
+    pub(crate) fn reference_start(&self) -> usize {
+        let (inputs, outputs) = (usize::from(self.input_count()), usize::from(self.output_count()));
+        HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES
+    }
+
+    #[inline]
+    fn tail_start(&self) -> usize {
+        self.reference_start() + usize::from(self.bytes[3])
+    }
+
+    /// The tail's assets, less the first `skipped`. Version 1 has none.
+    #[inline]
+    fn assets_from(&self, skipped: u16) -> &[[u8; ASSET_BYTES]] {
+        match self.version() {
+            1 => &[],
+            _ => &self.body()[self.tail_start() + KEY_BYTES..].as_chunks().0[usize::from(skipped)..],
+        }
+    }
+
     fn check_rules(&self) -> Result<(), InvalidPayment> {
-        let (inputs, outputs) = (self.input_records(), self.output_records());
+        let (inputs, outputs, assets) = (self.input_records(), self.output_records(), self.assets_from(0));
+        if assets.iter().any(|&it| Asset::from_bytes(it).is_none()) {
+            return Err(InvalidPayment::BadAsset);
+        }
+        if self.version() > 1 && self.key().is_none() && assets.iter().all(|&it| Asset(it).is_founding()) {
+            return Err(InvalidPayment::NeedlessVersion);
+        }
         match self.kind() {
             PaymentKind::Mint if !inputs.is_empty() || self.placement() == Placement::Follow => {
                 return Err(InvalidPayment::BadMint);
@@ -342,6 +393,9 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
             PaymentKind::Transfer | PaymentKind::Mint if outputs.is_empty() => {
                 return Err(InvalidPayment::NoOutputs);
             }
+            PaymentKind::Mint | PaymentKind::Redeem if assets.iter().any(|it| *it != assets[0]) => {
+                return Err(InvalidPayment::MixedAssets);
+            }
             _ => {}
         }
 
@@ -351,14 +405,17 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
             return Err(InvalidPayment::RepeatedInput(repeat));
         }
 
-        let inputs = checked_sum(inputs.iter().map(|input| &input[34..]), InvalidPayment::ZeroInput)?;
-        let outputs = checked_sum(outputs.iter().map(|output| &output[..]), InvalidPayment::ZeroOutput)?;
-        let balanced = match self.kind() {
-            PaymentKind::Transfer => inputs == outputs,
-            PaymentKind::Mint => true,
-            PaymentKind::Redeem => inputs > outputs,
+        let inputs = checked_sums(self.inputs_in_place().map(InputRecord::spent), InvalidPayment::ZeroInput)?;
+        let outputs = checked_sums(self.outputs_in_place(), InvalidPayment::ZeroOutput)?;
+        let unbalanced = match self.kind() {
+            PaymentKind::Transfer if inputs != outputs => inputs.difference(&outputs),
+            PaymentKind::Transfer | PaymentKind::Mint => None,
+            PaymentKind::Redeem => Some(self.first_asset()).filter(|&it| inputs.get(it) <= outputs.get(it)),
         };
-        if balanced { Ok(()) } else { Err(InvalidPayment::Unbalanced { inputs, outputs }) }
+        unbalanced.map_or(Ok(()), |asset| {
+            let (inputs, outputs) = (self.input_sum(asset), self.output_sum(asset));
+            Err(InvalidPayment::Unbalanced { asset, inputs, outputs })
+        })
     }
 }
 
@@ -428,9 +485,10 @@ fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
     let [version, kind, placement, reference, ..] = *header;
     let inputs = usize::from(u16::from_be_bytes(field(header, 4)));
     let outputs = usize::from(u16::from_be_bytes(field(header, 6)));
-    let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + usize::from(reference);
+    let records = inputs * INPUT_BYTES + outputs * OUTPUT_BYTES;
+    let length = HEADER_BYTES + records + usize::from(reference) + tail_bytes(version, inputs + outputs);
     match () {
-        () if version != VERSION => Err(InvalidPayment::Version(version)),
+        () if !(1..=MAX_VERSION).contains(&version) => Err(InvalidPayment::Version(version)),
         () if kind > PaymentKind::Redeem as u8 => Err(InvalidPayment::Kind(kind)),
         () if placement > Placement::Follow as u8 => Err(InvalidPayment::Placement(placement)),
         () if usize::from(reference) > MAX_REFERENCE_BYTES => Err(InvalidPayment::ReferenceTooLong),
@@ -441,26 +499,41 @@ fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
     }
 }
 
-fn checked_sum<'a>(
-    records: impl Iterator<Item = &'a [u8]>,
-    zero: fn(u16) -> InvalidPayment,
-) -> Result<u64, InvalidPayment> {
-    records.zip(0..).try_fold(0u64, |sum, (record, position)| {
-        let output = read_output(record).ok_or(zero(position))?;
-        sum.checked_add(output.amount.get()).ok_or(InvalidPayment::Overflow)
-    })
-}
-
-#[inline(always)]
-fn read_input(bytes: &[u8; INPUT_BYTES]) -> Input {
-    let Output { owner, amount } = read_output(&bytes[34..]).expect("the rules forbid zero");
-    Input { coin: PaymentId(field(bytes, 0)).coin(u16::from_be_bytes(field(bytes, 32))), owner, amount }
+/// The length of the tail of a payment with so many inputs and outputs together.
+#[inline]
+pub(crate) const fn tail_bytes(version: u8, coins: usize) -> usize {
+    if version == 1 { 0 } else { KEY_BYTES + coins * ASSET_BYTES }
 }
 
 #[inline]
-fn read_output(bytes: &[u8]) -> Option<Output> {
+fn checked_sums<'a>(
+    records: impl Iterator<Item = OutputRecord<'a>>,
+    zero: fn(u16) -> InvalidPayment,
+) -> Result<Sums, InvalidPayment> {
+    let mut sums = Sums::default();
+    for (OutputRecord(bytes, asset), position) in records.zip(0..) {
+        if sums.add(read_output(bytes, asset).ok_or(zero(position))?.money()) > u64::MAX.into() {
+            return Err(InvalidPayment::Overflow);
+        }
+    }
+    Ok(sums)
+}
+
+#[inline(always)]
+fn asset_at(assets: &[[u8; ASSET_BYTES]], position: usize) -> Asset {
+    assets.get(position).map_or(Asset::FOUNDING, |&bytes| Asset(bytes))
+}
+
+#[inline(always)]
+fn read_input(bytes: &[u8; INPUT_BYTES], asset: Asset) -> Input {
+    let coin = PaymentId(field(bytes, 0)).coin(u16::from_be_bytes(field(bytes, 32)));
+    read_output(&bytes[34..], asset).expect("the rules forbid zero").at(coin)
+}
+
+#[inline]
+fn read_output(bytes: &[u8], asset: Asset) -> Option<Output> {
     let amount = Amount::new(u64::from_be_bytes(field(bytes, 32)))?;
-    Some(Output { owner: PublicKey(field(bytes, 0)), amount })
+    Some(Output { owner: PublicKey(field(bytes, 0)), amount, asset })
 }
 
 #[inline]

@@ -4,13 +4,13 @@
 //! stalls on reading it back whole. Replicas read each input many times, so they use these views.
 
 use crate::payment::{INPUT_BYTES, OUTPUT_BYTES};
-use crate::{Amount, CoinId, PaymentId};
+use crate::{Amount, Asset, CoinId, PaymentId};
 
 #[derive(Clone, Copy)]
-pub struct InputRecord<'a>(pub(crate) &'a [u8; INPUT_BYTES]);
+pub struct InputRecord<'a>(pub(crate) &'a [u8; INPUT_BYTES], pub(crate) Asset);
 
 #[derive(Clone, Copy)]
-pub struct OutputRecord<'a>(pub(crate) &'a [u8; OUTPUT_BYTES]);
+pub struct OutputRecord<'a>(pub(crate) &'a [u8; OUTPUT_BYTES], pub(crate) Asset);
 
 impl<'a> InputRecord<'a> {
     #[inline]
@@ -37,7 +37,7 @@ impl<'a> InputRecord<'a> {
     /// The output that the payer says it spends.
     #[inline]
     pub fn spent(self) -> OutputRecord<'a> {
-        OutputRecord(field(self.0, INPUT_BYTES - OUTPUT_BYTES))
+        OutputRecord(field(self.0, INPUT_BYTES - OUTPUT_BYTES), self.1)
     }
 }
 
@@ -50,6 +50,11 @@ impl<'a> OutputRecord<'a> {
     #[inline]
     pub fn amount(self) -> Amount {
         Amount::new(u64::from_be_bytes(*field(self.0, 32))).expect("the rules forbid zero")
+    }
+
+    #[inline]
+    pub fn asset(self) -> Asset {
+        self.1
     }
 }
 

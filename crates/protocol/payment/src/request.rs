@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::id::as_text;
-use crate::{Address, Amount, LedgerId, MAX_REFERENCE_BYTES, ParseError, Payment, PublicKey};
+use crate::{Address, Amount, Asset, LedgerId, MAX_REFERENCE_BYTES, ParseError, Payment, PublicKey};
 
 const SCHEME: &str = "tollgate";
 
@@ -21,6 +21,8 @@ pub struct PaymentRequest {
 #[serde(deny_unknown_fields)]
 struct Query {
     amount: Option<Amount>,
+    /// `None` is the founding asset.
+    asset: Option<Asset>,
     reference: String,
     ledger: LedgerId,
 }
@@ -38,7 +40,17 @@ impl PaymentRequest {
         if !is_text || !(1..=MAX_REFERENCE_BYTES).contains(&reference.len()) {
             return Err(ParseError::Reference);
         }
-        Ok(Self { address, query: Query { amount, reference: reference.into(), ledger } })
+        Ok(Self { address, query: Query { amount, asset: None, reference: reference.into(), ledger } })
+    }
+
+    /// The same request for another asset. A new one is for the founding asset.
+    pub fn of(mut self, asset: Asset) -> Self {
+        self.query.asset = Some(asset).filter(|it| !it.is_founding());
+        self
+    }
+
+    pub fn asset(&self) -> Asset {
+        self.query.asset.unwrap_or_default()
     }
 
     /// A payer must check that this is the ledger on which it pays.
@@ -58,20 +70,20 @@ impl PaymentRequest {
         &self.query.reference
     }
 
-    /// Whether the payment has this reference and pays enough. It must be known to be accepted on this ledger.
+    /// Whether the payment has this reference and pays enough of its asset. It must be known to be accepted on this ledger.
     pub fn is_settled_by(&self, accepted: &Payment) -> bool {
         accepted.reference() == self.reference().as_bytes()
-            && accepted.paid_to(self.address.0) >= self.amount().map_or(1, Amount::get)
+            && accepted.paid_to(self.address.0, self.asset()) >= self.amount().map_or(1, Amount::get)
     }
 }
 
 impl Payment {
-    /// What others pay to `payee`. It is zero if the payee owns an input, since its outputs are then change.
-    pub fn paid_to(&self, payee: PublicKey) -> u64 {
+    /// What others pay to `payee` in this asset. It is zero if the payee owns an input, since its outputs are then change, or bought.
+    pub fn paid_to(&self, payee: PublicKey, asset: Asset) -> u64 {
         if self.inputs().any(|input| input.owner == payee) {
             return 0;
         }
-        self.outputs().filter(|output| output.owner == payee).map(|output| output.amount.get()).sum()
+        self.outputs().filter(|it| (it.owner, it.asset) == (payee, asset)).map(|it| it.amount.get()).sum()
     }
 }
 
@@ -88,9 +100,12 @@ impl FromStr for PaymentRequest {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let parts = text.trim().split_once(':').filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
         let (address, query) = parts.and_then(|(_, rest)| rest.split_once('?')).ok_or(ParseError::Request)?;
-        let Query { amount, reference, ledger } =
+        let Query { amount, asset, reference, ledger } =
             serde_urlencoded::from_str(query).map_err(|_| ParseError::Request)?;
-        Self::new(ledger, address.parse()?, amount, &reference)
+        if asset == Some(Asset::FOUNDING) {
+            return Err(ParseError::Asset);
+        }
+        Ok(Self::new(ledger, address.parse()?, amount, &reference)?.of(asset.unwrap_or_default()))
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use thiserror::Error;
 
-use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
+use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES, tail_bytes};
 use crate::proof::{self, MARKER};
 use crate::{
     Condition, InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId,
@@ -16,6 +16,7 @@ pub const MAX_SIGNED_BYTES: usize = HEADER_BYTES
     + MAX_INPUTS * (INPUT_BYTES + SIGNATURE_BYTES)
     + MAX_OUTPUTS * OUTPUT_BYTES
     + MAX_REFERENCE_BYTES
+    + tail_bytes(crate::MAX_VERSION, MAX_INPUTS + MAX_OUTPUTS)
     + SIGNATURE_BYTES;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

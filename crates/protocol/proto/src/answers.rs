@@ -154,9 +154,11 @@ impl TryFrom<v1::PaymentLookup> for PaymentLookup {
 impl From<CoinStatus> for v1::CoinStatus {
     fn from(coin: CoinStatus) -> Self {
         let is = match coin {
-            CoinStatus::Unspent(Output { owner, amount }) => {
-                coin_status::Is::Unspent(v1::Output { owner: owner.0.to_vec().into(), amount: amount.get() })
-            }
+            CoinStatus::Unspent(Output { owner, amount, asset }) => coin_status::Is::Unspent(v1::Output {
+                owner: owner.0.to_vec().into(),
+                amount: amount.get(),
+                asset: asset.to_string(),
+            }),
             CoinStatus::SpentOrMissing => coin_status::Is::SpentOrMissing(Empty {}),
             CoinStatus::NotFound => coin_status::Is::NotFound(Empty {}),
             CoinStatus::MaybeLost { for_good } => coin_status::Is::MaybeLost(v1::MaybeLost { for_good }),
@@ -174,6 +176,7 @@ impl TryFrom<v1::CoinStatus> for CoinStatus {
             coin_status::Is::Unspent(output) => Self::Unspent(Output {
                 owner: public_key(&output.owner)?,
                 amount: Amount::new(output.amount).ok_or(BadMessage("an amount is never zero"))?,
+                asset: crate::asset(&output.asset)?,
             }),
             coin_status::Is::SpentOrMissing(_) => Self::SpentOrMissing,
             coin_status::Is::NotFound(_) => Self::NotFound,

@@ -9,7 +9,9 @@ mod questions;
 use std::time::SystemTime;
 
 use thiserror::Error;
-use tollgate_payment::{Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey};
+use tollgate_payment::{
+    Asset, AssetInfo, Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, PublicKey,
+};
 
 pub use questions::{coin, coin_bytes, coin_id, payment_id};
 
@@ -53,7 +55,35 @@ impl From<Ledger> for v1::LedgerInfo {
             max_batch_questions: MAX_BATCH_REQUESTS as u32,
             max_batch_bytes: MAX_BATCH_BYTES as u32,
             time: Expiry::at(SystemTime::now()).0,
+            assets: vec![AssetInfo::founding(ledger.issuer).into()],
+            max_version: 1,
         }
+    }
+}
+
+impl v1::LedgerInfo {
+    /// The founding asset, and then the registered ones.
+    pub fn assets(&self) -> Result<Vec<AssetInfo>, BadMessage> {
+        if self.assets.is_empty() {
+            let issuer = if self.current_issuer.is_empty() { &self.issuer } else { &self.current_issuer };
+            return Ok(vec![AssetInfo::founding(public_key(issuer)?)]);
+        }
+        let read = |it: &v1::AssetInfo| {
+            Ok(AssetInfo {
+                asset: asset(&it.code)?,
+                decimals: it.decimals.try_into().map_err(|_| BadMessage("an asset has too many decimals"))?,
+                issuer: public_key(&it.issuer)?,
+                redeemer: public_key(&it.redeemer)?,
+            })
+        };
+        self.assets.iter().map(read).collect()
+    }
+}
+
+impl From<AssetInfo> for v1::AssetInfo {
+    fn from(AssetInfo { asset, decimals, issuer, redeemer }: AssetInfo) -> Self {
+        let [issuer, redeemer] = [issuer, redeemer].map(|it| it.0.to_vec().into());
+        Self { code: asset.to_string(), decimals: decimals.into(), issuer, redeemer }
     }
 }
 
@@ -68,4 +98,11 @@ impl TryFrom<v1::LedgerInfo> for Ledger {
 
 fn public_key(bytes: &[u8]) -> Result<PublicKey, BadMessage> {
     bytes.try_into().map(PublicKey).map_err(|_| BadMessage("a public key is 32 bytes"))
+}
+
+const BAD_ASSET: BadMessage =
+    BadMessage("an asset's code is up to 8 capital letters and digits, and begins with a letter");
+
+fn asset(code: &str) -> Result<Asset, BadMessage> {
+    code.parse().map_err(|_| BAD_ASSET)
 }

@@ -6,14 +6,20 @@ use prost::Message;
 use tollgate_payment::*;
 use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_REQUESTS, Tag, v1};
 
+fn any_asset() -> impl Strategy<Value = Asset> {
+    "|||[A-Z][A-Z0-9]{0,7}".prop_map(|code| code.parse().unwrap())
+}
+
 fn any_request() -> impl Strategy<Value = ClientRequest<Bytes>> {
     prop_oneof![
         vec(any::<u8>(), 0..20).prop_map(|bytes| ClientRequest::Submit(bytes.into())),
         any::<[u8; 32]>().prop_map(|id| ClientRequest::Status(PaymentId(id))),
-        (any::<([u8; 32], u16, [u8; 32])>(), 1..u64::MAX).prop_map(|((id, index, owner), amount)| {
-            let (coin, amount) = (PaymentId(id).coin(index), Amount::new(amount).unwrap());
-            ClientRequest::Coin(Input { coin, owner: PublicKey(owner), amount })
-        }),
+        (any::<([u8; 32], u16, [u8; 32])>(), 1..u64::MAX, any_asset()).prop_map(
+            |((id, index, owner), amount, asset)| {
+                let (coin, amount) = (PaymentId(id).coin(index), Amount::new(amount).unwrap());
+                ClientRequest::Coin(Input { coin, owner: PublicKey(owner), amount, asset })
+            }
+        ),
     ]
 }
 
@@ -35,10 +41,11 @@ fn any_response() -> impl Strategy<Value = ClientResponse> {
         )),
         (any_request(), select(RetryReason::ALL), any::<u32>())
             .prop_map(|(request, reason, after_ms)| request.deferred(Retry::new(reason, after_ms))),
-        (any::<[u8; 32]>(), 1..u64::MAX).prop_map(|(owner, amount)| {
+        (any::<[u8; 32]>(), 1..u64::MAX, any_asset()).prop_map(|(owner, amount, asset)| {
             ClientResponse::Coin(CoinStatus::Unspent(Output {
                 owner: PublicKey(owner),
                 amount: Amount::new(amount).unwrap(),
+                asset,
             }))
         }),
     ]

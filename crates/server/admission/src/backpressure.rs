@@ -115,8 +115,9 @@ mod tests {
     #[test]
     fn a_payment_needs_the_other_half_of_its_slot_if_its_input_lies_there() {
         let (owner, amount) = (PublicKey([1; 32]), Amount::new(1).unwrap());
-        let input = Input { coin: PaymentId([0; 32]).coin(0), owner, amount };
-        let payment = Draft::repeatable_transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+        let input = Input::new(PaymentId([0; 32]).coin(0), owner, amount);
+        let payment =
+            Draft::repeatable_transfer(vec![input], vec![Output::new(owner, amount)]).seal().unwrap();
         assert_eq!(payment.id().slot(), 0);
         let routes = two_shards(payment.id().prefix());
         let (now, mut backpressure) = (Instant::now(), Backpressure::default());

@@ -46,7 +46,7 @@ mod tests {
 
     #[test]
     fn a_rival_is_rejected_and_the_spender_itself_is_not() {
-        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(5).unwrap() };
+        let output = Output::new(PublicKey([1; 32]), Amount::new(5).unwrap());
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
         let [winner, rival] = [1, 2].map(|nonce| {
             Draft { nonce, ..Draft::repeatable_transfer(vec![coin], vec![output]) }.seal().unwrap()

@@ -87,7 +87,7 @@ async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: 
 
 /// A hundred connections each post one payment at a time.
 async fn server_nanos_per_post(server: &Runtime, endpoint: &Endpoint) -> Result<f64> {
-    let output = Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: "1".parse()? };
+    let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), "1".parse()?);
     let inputs = Draft::mint(0, vec![output; 2]).seal()?.coins().collect();
     let payment = Draft::repeatable_transfer(inputs, vec![output; 2]).seal()?.with_signatures(&[[7; 64]])?;
     let (body, address) =
@@ -123,8 +123,7 @@ async fn cpu_nanos(server: &Runtime) -> Result<f64> {
 
 async fn links_per_second(endpoint: &Endpoint) -> Result<f64> {
     let key = SecretKey::from_seed(&[1; 32]);
-    let coin =
-        |parent| Input { coin: PaymentId(parent).coin(0), owner: key.public(), amount: "1".parse().unwrap() };
+    let coin = |parent| Input::new(PaymentId(parent).coin(0), key.public(), "1".parse().unwrap());
     let receipts = stream::repeat(coin([2; 32])).take_until(tokio::time::sleep(RUN));
     let (client, start) = (Client::new([endpoint.clone()])?, Instant::now());
     let swept =

@@ -46,6 +46,7 @@ impl Feed for FeedService {
         meter(&request).charge(places * BYTES_PER_PLACE)?;
         let (wants_token_owners, visible) =
             (request.get_ref().token_owners, self.service.visible_owners(token.as_deref())?);
+        let max_version = request.get_ref().max_version.max(1);
         let mut request = FeedRequest::try_from(request.into_inner())?;
         if wants_token_owners && request.owners.keys.is_empty() {
             request.owners.keys.clone_from(&visible);
@@ -60,7 +61,7 @@ impl Feed for FeedService {
 
         let (service, stopping) = (self.service.clone(), self.stopping.clone());
         let call = (service.clone().feed(caller.client, request), service, stopping, token, 0, shares);
-        let batches = futures::stream::try_unfold(call, |mut call| async {
+        let batches = futures::stream::try_unfold(call, move |mut call| async move {
             let (batches, service, stopping, token, confirmed_until_us, _) = &mut call;
             let next = stopping.run_until_cancelled(timeout(SIGN_OF_LIFE_EVERY, batches.next())).await;
             // A payment from after the lease's end shows that this node's clocks have stood still, or are behind.
@@ -77,12 +78,23 @@ impl Feed for FeedService {
                 match next
                     .ok_or_else(|| Status::unavailable("this node is stopping; use another endpoint"))?
                 {
-                    Ok(Some(batch)) => Some((batch?.into(), call)),
+                    Ok(Some(batch)) => Some((understood(batch?.into(), max_version)?, call)),
                     Ok(None) => None,
                     Err(_) => Some((v1::FeedBatch::default(), call)),
                 },
             )
         });
         Ok(Response::new(batches.boxed()))
+    }
+}
+
+/// Refuses a batch with a payment that its reader might misread.
+fn understood(batch: v1::FeedBatch, max_version: u32) -> Result<v1::FeedBatch, Status> {
+    let versions = batch.payments.iter().filter_map(|it| it.signed.first());
+    match versions.max().filter(|&&version| u32::from(version) > max_version) {
+        Some(version) => Err(Status::invalid_argument(format!(
+            "the ledger has payments of version {version}. Upgrade this reader, which must say so in `max_version`"
+        ))),
+        None => Ok(batch),
     }
 }

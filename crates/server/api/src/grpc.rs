@@ -182,8 +182,14 @@ fn or_retry<T>(answer: Option<T>) -> GrpcResult<T> {
 impl Tollgate for Grpc {
     async fn get_ledger(&self, request: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
         self.payer_or_reader(&request)?;
-        let current_issuer = self.service.issuer().0.to_vec().into();
-        Ok(Response::new(v1::LedgerInfo { current_issuer, ..self.service.ledger().into() }))
+        let assets = Vec::from_iter(self.service.assets().into_iter().map(v1::AssetInfo::from));
+        let (current_issuer, max_version) = (assets[0].issuer.clone(), self.service.max_version().into());
+        Ok(Response::new(v1::LedgerInfo {
+            current_issuer,
+            assets,
+            max_version,
+            ..self.service.ledger().into()
+        }))
     }
 
     async fn get_leaders(&self, request: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {

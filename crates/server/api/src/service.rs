@@ -15,7 +15,8 @@ use slab::Slab;
 use tokio::sync::mpsc;
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
+    AssetInfo, ClientRequest, ClientResponse, Expiry, Ledger, PaymentId, PaymentRecord, PublicKey, Retry,
+    RetryReason,
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::LockerReply;
@@ -48,9 +49,14 @@ pub trait Service: Send + Sync + 'static {
         Some(Expiry(0))
     }
 
-    /// Who may mint now, as far as the node has heard.
-    fn issuer(&self) -> PublicKey {
-        self.ledger().issuer
+    /// The founding asset and then the registered ones, as far as the node has heard.
+    fn assets(&self) -> Vec<AssetInfo> {
+        vec![AssetInfo::founding(self.ledger().issuer)]
+    }
+
+    /// The latest version of payments that the cluster takes.
+    fn max_version(&self) -> u8 {
+        tollgate_payment::MAX_VERSION
     }
 
     /// Who leads each range, and the teams in their grid.

@@ -84,13 +84,13 @@ pub struct CoinRow {
 
 impl CoinRow {
     #[inline]
-    pub fn new(Input { coin, owner, amount }: Input, spent: bool) -> Self {
+    pub fn new(Input { coin, owner, amount, .. }: Input, spent: bool) -> Self {
         Self { payment: coin.payment, output: coin.index, spent, owner, amount }
     }
 
     #[inline]
     pub fn coin(&self) -> Input {
-        Input { coin: self.payment.coin(self.output), owner: self.owner, amount: self.amount }
+        Input::new(self.payment.coin(self.output), self.owner, self.amount)
     }
 
     /// Where the row lies among [`FineRange`]s.

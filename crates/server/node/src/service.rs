@@ -16,8 +16,8 @@ use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_operator::{Readiness, Tokens};
-use tollgate_payment::{ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
-use tollgate_topology::{ClientId, FeedShare, Scope, Scopes};
+use tollgate_payment::{AssetInfo, ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
+use tollgate_topology::{ASSETS_FORMAT, ClientId, FeedShare, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
@@ -95,8 +95,15 @@ impl Service for PublicService {
         openings.find(|it| !it.cover.is_empty())?.losses.last_expiry()
     }
 
-    fn issuer(&self) -> PublicKey {
-        tollgate_payment::Appointment::at(&self.ledger, &self.view.borrow().rotations.all, u64::MAX).issuer
+    fn assets(&self) -> Vec<AssetInfo> {
+        let rotations = &self.view.borrow().rotations;
+        vec![AssetInfo::founding(
+            tollgate_payment::Appointment::at(&self.ledger, &rotations.all, u64::MAX).issuer,
+        )]
+    }
+
+    fn max_version(&self) -> u8 {
+        if self.view.borrow().format.uses(ASSETS_FORMAT) { 2 } else { 1 }
     }
 
     fn leaders(&self) -> tollgate_api::Leaders {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tollgate_payment::{
     Amount, Backend, Draft, Input, Ledger, LedgerId, Output, Packer, PaymentId, PaymentKind, Placement,
-    SecretKey, SignedPayment, Unpacker, Verifier,
+    SecretKey, SignedPayment, TransferKey, Unpacker, Verifier,
 };
 
 fn key(number: u8) -> SecretKey {
@@ -18,13 +18,21 @@ pub(crate) fn ledger() -> Ledger {
 pub(crate) fn examples() -> Vec<SignedPayment> {
     let keys = [0, 1, 2, 3, 4].map(key);
     let amount = Amount::new(50).unwrap();
-    let output = |n: u8| Output { owner: key(n).public(), amount };
-    let input = |n: u8| Input { coin: PaymentId([n; 32]).coin(0), owner: key(n).public(), amount };
+    let output = |n: u8| Output::new(key(n).public(), amount);
+    let input = |n: u8| Input::new(PaymentId([n; 32]).coin(0), key(n).public(), amount);
     let sweep = Draft::repeatable_transfer([1, 2, 3, 4].map(input).into(), [1; 4].map(output).into());
+    let euro = "EUR".parse().unwrap();
     let drafts = [
         Draft::mint(7, vec![output(1)]),
         Draft::repeatable_redeem(vec![input(1), input(2)], vec![output(1)]),
         Draft::repeatable_transfer(vec![input(1)], vec![output(2)]),
+        Draft {
+            key: TransferKey::new([9; 16]),
+            ..Draft::repeatable_transfer(
+                vec![input(1).of(euro), input(2)],
+                vec![output(2).of(euro), output(1)],
+            )
+        },
         Draft { placement: Placement::Scatter, reference: b"invoice".into(), ..sweep },
     ];
     drafts.map(|draft| draft.seal().unwrap().sign(&ledger(), &keys.each_ref()).unwrap()).into()
@@ -50,12 +58,18 @@ pub fn check(data: &[u8]) {
         inputs: payment.inputs().collect(),
         outputs: payment.outputs().collect(),
         reference: payment.reference().into(),
+        key: payment.key(),
     };
     assert_eq!(draft.seal().unwrap().with_signatures(signed.signatures()).unwrap(), signed);
 
-    let taken: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
-    let given: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
-    assert!(draft.kind == PaymentKind::Mint || given <= taken, "only a mint makes money");
+    for asset in draft.outputs.iter().map(|it| it.asset) {
+        let taken = draft.inputs.iter().filter(|it| it.asset == asset).map(|it| u128::from(it.amount.get()));
+        let given = draft.outputs.iter().filter(|it| it.asset == asset).map(|it| u128::from(it.amount.get()));
+        assert!(
+            draft.kind == PaymentKind::Mint || given.sum::<u128>() <= taken.sum(),
+            "only a mint makes money"
+        );
+    }
     let coins = std::collections::HashSet::<_>::from_iter(draft.inputs.iter().map(|input| input.coin));
     assert_eq!(coins.len(), draft.inputs.len(), "a coin is spent twice");
 

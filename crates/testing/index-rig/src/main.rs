@@ -159,10 +159,12 @@ async fn populate(ledger: LedgerId, databases: Vec<String>, number: usize, owner
     let mut creation = database.create().await?.context("the database is not empty")?;
     let all = owners + owners / 10;
     for first in (0..all).step_by(COINS_AT_ONCE as usize) {
-        let coins = (first..all.min(first + COINS_AT_ONCE)).map(|it| Input {
-            owner: if it < owners { owner(it, owners) } else { MERCHANT },
-            coin: PaymentId(rand::random()).coin(0),
-            amount: Amount::new(1).expect("it is not zero"),
+        let coins = (first..all.min(first + COINS_AT_ONCE)).map(|it| {
+            Input::new(
+                PaymentId(rand::random()).coin(0),
+                if it < owners { owner(it, owners) } else { MERCHANT },
+                Amount::new(1).expect("it is not zero"),
+            )
         });
         let is_here = |it: &Input| Layout::database_of(&it.owner, databases.len()) == number;
         creation.add(&Vec::from_iter(coins.filter(is_here))).await?;
@@ -226,10 +228,8 @@ async fn time_webhooks(
 ) -> Result<Vec<Duration>> {
     let (ledger, issuer) = (cluster.ledger()?, cluster.issuer()?);
     let acks = at_rate(WEBHOOKS_PER_S, seconds, |turn| {
-        let output = Output {
-            owner: owners[turn as usize % owners.len()],
-            amount: Amount::new(1).expect("it is not zero"),
-        };
+        let output =
+            Output::new(owners[turn as usize % owners.len()], Amount::new(1).expect("it is not zero"));
         let (client, issuer) = (client.clone(), issuer.clone());
         async move {
             let mint = Draft::mint(turn, vec![output]).expiring(Expiry::after(DEFAULT_LIFETIME));

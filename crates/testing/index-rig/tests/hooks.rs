@@ -274,7 +274,7 @@ async fn a_start_holds_only_in_its_own_epoch_whenever_the_database_learns_of_the
         database.rewind(Rewind::Epoch { epoch: 1, cut_us: 500 }).await.unwrap();
         read_from_log(&database, vec![set_in(0), set_in(1)]).await;
 
-        let output = Output { owner: hook(0).owner, amount: Amount::new(1).unwrap() };
+        let output = Output::new(hook(0).owner, Amount::new(1).unwrap());
         let mint = Draft::mint(0, vec![output]).expiring(Expiry(1)).seal().unwrap();
         let paid = Accepted { id: mint.id(), serial: 0, timestamp: 600, signed: mint.submission().clone() };
         let cursor = database.cursor(0).await.unwrap();

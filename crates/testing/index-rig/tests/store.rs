@@ -25,7 +25,7 @@ const TICK_US: u64 = 40_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn output(owner: u8, amount: u64) -> Output {
-    Output { owner: PublicKey([owner + 2; 32]), amount: Amount::new(amount).unwrap() }
+    Output::new(PublicKey([owner + 2; 32]), Amount::new(amount).unwrap())
 }
 
 fn accept(draft: Draft, timestamp: u64) -> Accepted {
@@ -61,12 +61,10 @@ impl Model {
         let mut inputs = self.coins(u64::MAX);
         inputs.shuffle(random);
         inputs.truncate(random.random_range(0..3));
-        let Output { owner, amount } = output(random.random_range(0..OWNERS), 9);
-        inputs.extend(random.random_bool(0.1).then(|| Input {
-            coin: PaymentId(random.random()).coin(0),
-            owner,
-            amount,
-        }));
+        let Output { owner, amount, .. } = output(random.random_range(0..OWNERS), 9);
+        inputs.extend(
+            random.random_bool(0.1).then(|| Input::new(PaymentId(random.random()).coin(0), owner, amount)),
+        );
         let sum = inputs.iter().map(|it| it.amount.get()).sum::<u64>();
         let parts = if sum == 0 { [50, 70] } else { [sum / 3, sum - sum / 3] };
         let outputs = parts
@@ -216,8 +214,8 @@ async fn a_pooler_of_transactions_is_refused() {
 /// If this fails, raise the tables' format, and migrate the old ones.
 #[test]
 fn stored_bytes_stay_as_they_are() {
-    let Output { owner, amount } = output(0, 3);
-    let inputs = vec![Input { coin: PaymentId([9; 32]).coin(1), owner, amount }];
+    let Output { owner, amount, .. } = output(0, 3);
+    let inputs = vec![Input::new(PaymentId([9; 32]).coin(1), owner, amount)];
     let payment = accept(
         Draft {
             reference: "ab".into(),

@@ -62,8 +62,8 @@ impl LedgerChecker {
         assert!(id.expiry() >= self.horizon && !self.is_forgotten(&id), "{id} was accepted below a horizon");
         let payment = self.payment(id).clone();
         assert_eq!(record.outputs, payment.output_count(), "{id} is recorded wrongly");
-        for Input { coin, owner, amount } in payment.inputs() {
-            let stated = Some(Output { owner, amount });
+        for Input { coin, owner, amount, asset } in payment.inputs() {
+            let stated = Some(Output { owner, amount, asset });
             assert_eq!(self.output(coin, self.moment()), stated, "{id} spent {coin}, which is not as stated");
             if let Some(rival) = self.spenders.insert(coin, id) {
                 panic!("{coin} was spent twice, by {rival} and by {id}");
@@ -101,15 +101,15 @@ impl LedgerChecker {
                 // This ledger is never restored.
                 PaymentStatus::MaybeLost { .. } => false,
             },
-            (&ClientRequest::Coin(Input { coin, owner, amount }), ClientResponse::Coin(status)) => {
+            (&ClientRequest::Coin(Input { coin, owner, amount, asset }), ClientResponse::Coin(status)) => {
                 match status {
                     CoinStatus::Unspent(output) => {
-                        output == Output { owner, amount }
+                        output == Output { owner, amount, asset }
                             && self.output(coin, now) == Some(output)
                             && !self.was_spent(coin, asked)
                     }
                     CoinStatus::SpentOrMissing => {
-                        let is_false = self.output(coin, now) != Some(Output { owner, amount });
+                        let is_false = self.output(coin, now) != Some(Output { owner, amount, asset });
                         let is_final =
                             self.was_accepted(coin.payment, now) || self.is_forgotten(&coin.payment);
                         self.was_spent(coin, now) || (is_false && is_final)

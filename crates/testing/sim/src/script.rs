@@ -268,7 +268,11 @@ impl World {
             .filter(|(_, spent)| !spent)
             .map(|(coin, _)| u128::from(coin.amount.get()));
         let mints = self.ledger_checker.accepted().filter(|payment| payment.kind() == PaymentKind::Mint);
-        assert_eq!(total(|it| it.minted), mints.map(|mint| u128::from(mint.output_sum())).sum(), "minted");
+        assert_eq!(
+            total(|it| it.minted),
+            mints.map(|mint| u128::from(mint.output_sum(tollgate_payment::Asset::FOUNDING))).sum(),
+            "minted"
+        );
         assert_eq!(
             total(|it| it.unspent),
             unspent.sum(),

@@ -116,13 +116,13 @@ pub async fn run(command: Drafting) -> Result<()> {
                     (request.address().0, amount.or(request.amount()), request.reference().into())
                 }
             };
-            let payee = Output { owner, amount: amount.context("say how much to pay")? };
+            let payee = Output::new(owner, amount.context("say how much to pay")?);
             let (inputs, change) = source.choose(&new, payee.amount).await?;
             let transfer = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
             new.write(Draft { reference: reference.into(), ..transfer }, vec![source.from], None).await
         }
         Drafting::Mint { to, amount, issuer_policy, new } => {
-            let mint = Draft::mint(rand::random(), vec![Output { owner: to.0, amount }]);
+            let mint = Draft::mint(rand::random(), vec![Output::new(to.0, amount)]);
             new.write(mint, Vec::new(), issuer_policy).await
         }
         Drafting::Redeem { amount, issuer_policy, source, new } => {
@@ -164,7 +164,7 @@ impl Source {
         let change = held.checked_sub(amount.get().into()).with_context(|| {
             format!("{amount} is needed, and the largest coins of {} give {held}", Address(owner))
         })?;
-        Ok((coins, Amount::new(change.try_into()?).map(|amount| Output { owner, amount })))
+        Ok((coins, Amount::new(change.try_into()?).map(|amount| Output::new(owner, amount))))
     }
 }
 

@@ -121,7 +121,7 @@ impl fmt::Display for ProposalFile {
                 body.outputs()
                     .try_for_each(|it| writeln!(f, "{verb:10} {} to {}", it.amount, Address(it.owner)))?;
                 if body.kind() == PaymentKind::Redeem {
-                    writeln!(f, "redeems    {}", body.input_sum() - body.output_sum())?;
+                    writeln!(f, "redeems    {}", body.issued().expect("a redemption removes something"))?;
                 }
                 if !body.reference().is_empty() {
                     writeln!(f, "reference  {}", show_reference(body.reference()))?;

@@ -44,7 +44,7 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
     let cases = [
         (Vec::new(), Malformed, None),
         (bytes()[..50].to_vec(), Malformed, None),
-        (with_byte(bytes(), 0, 2), UnsupportedVersion, None),
+        (with_byte(bytes(), 0, 3), UnsupportedVersion, None),
         (with_byte(bytes(), 1, 7), Malformed, None),
         (with_byte(bytes(), 2, 7), Malformed, None),
         (raw(Draft { reference: vec![0; 65], ..good() }), ReferenceTooLong, None),

@@ -6,7 +6,7 @@ use tollgate_payment::{Draft, Output, SecretKey};
 pub async fn gather(url: &str, issuer: SecretKey, merchant: SecretKey) -> anyhow::Result<()> {
     let client = Client::new([Endpoint::new(url)?])?;
 
-    let five = Output { owner: merchant.public(), amount: "5".parse()? };
+    let five = Output::new(merchant.public(), "5".parse()?);
     let expiry = client.expiry().await?;
     let takings = Draft::mint(rand::random(), vec![five; 1000]).expiring(expiry).seal()?;
     client.submit(&takings.sign(&client.ledger().await?, &[&issuer])?).await?;

@@ -50,11 +50,7 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
     for row in ids.lines().skip(1) {
         let [_, amount, coin] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
         let output = to(&cluster.alice, amount.parse().unwrap());
-        let coin = tollgate_payment::Input {
-            coin: coin.parse().unwrap(),
-            owner: output.owner,
-            amount: output.amount,
-        };
+        let coin = tollgate_payment::Input::new(coin.parse().unwrap(), output.owner, output.amount);
         assert_eq!(cluster.via(0).coin(coin).await.unwrap(), CoinState::Unspent(output));
     }
 }

@@ -208,7 +208,7 @@ pub fn new_key() -> SecretKey {
 }
 
 pub fn to(owner: &SecretKey, amount: u64) -> Output {
-    Output { owner: owner.public(), amount: Amount::new(amount).unwrap() }
+    Output::new(owner.public(), Amount::new(amount).unwrap())
 }
 
 /// Scatters the payment, with a nonce that makes `shard` its home.

@@ -195,5 +195,5 @@ fn new_key() -> SecretKey {
 }
 
 fn to(owner: &SecretKey, amount: u64) -> Output {
-    Output { owner: owner.public(), amount: Amount::new(amount).expect("it is not zero") }
+    Output::new(owner.public(), Amount::new(amount).expect("it is not zero"))
 }

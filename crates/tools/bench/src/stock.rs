@@ -166,9 +166,8 @@ impl Stock {
     }
 
     fn mint_of(&self, nonce: u64, coins: Range<u64>) -> Draft {
-        let outputs = coins.map(|coin| Output {
-            owner: self.public_key((coin % u64::from(self.owners())) as Owner),
-            amount: self.amount(coin),
+        let outputs = coins.map(|coin| {
+            Output::new(self.public_key((coin % u64::from(self.owners())) as Owner), self.amount(coin))
         });
         Draft::mint(nonce, outputs.collect()).expiring(self.expiry)
     }
@@ -194,11 +193,11 @@ impl Stock {
     }
 
     pub(crate) fn input(&self, coin: &StockCoin) -> Input {
-        Input { coin: coin.id, owner: self.public_key(coin.owner), amount: coin.amount }
+        Input::new(coin.id, self.public_key(coin.owner), coin.amount)
     }
 
     /// The reverse of [`Stock::input`].
-    pub(crate) fn coin_of(&self, Input { coin, owner, amount }: Input) -> StockCoin {
+    pub(crate) fn coin_of(&self, Input { coin, owner, amount, .. }: Input) -> StockCoin {
         let owners =
             self.owners_by_key.get_or_init(|| self.owners.iter().map(|keys| keys.public).zip(0..).collect());
         StockCoin { id: coin, owner: owners[&owner], amount }

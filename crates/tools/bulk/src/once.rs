@@ -117,7 +117,7 @@ struct Row {
 /// A row's owner, amount and copy.
 type RowKey = ([u8; 32], u64, u64);
 
-fn key(Output { owner, amount }: Output, copy: u64) -> RowKey {
+fn key(Output { owner, amount, .. }: Output, copy: u64) -> RowKey {
     (owner.0, amount.get(), copy)
 }
 
@@ -210,8 +210,8 @@ impl ImportRows {
     }
 
     /// A spent coin proves its mint. It is compared with the coins of its identical rows, and of one more, which the list may lack.
-    fn note_spend(&mut self, Input { coin, owner, amount }: Input) {
-        let (set, output, rung) = (self.set, Output { owner, amount }, coin.payment.expiry());
+    fn note_spend(&mut self, Input { coin, owner, amount, .. }: Input) {
+        let (set, output, rung) = (self.set, Output::new(owner, amount), coin.payment.expiry());
         if coin.index > 0 || !rung.0.is_multiple_of(self.ladder.step_seconds) {
             return;
         }

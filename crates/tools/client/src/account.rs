@@ -141,7 +141,7 @@ mod tests {
         let ledger = Ledger { id: LedgerId([3; 16]), issuer: key.public() };
         let both: Policy = format!("all({}, {})", key.key_name(), card().key_name()).parse().unwrap();
         let spend = async |account: Account| {
-            let output = Output { owner: account.address().0, amount: Amount::new(1).unwrap() };
+            let output = Output::new(account.address().0, Amount::new(1).unwrap());
             let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
             account.sign(ledger, Draft::transfer(vec![coin], vec![output]).seal().unwrap()).await
         };

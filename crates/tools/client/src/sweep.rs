@@ -8,6 +8,8 @@
 //! different expiries, not knowing which was accepted, would lose track of the coin that holds everything. So a
 //! sweep has one expiry, which the caller saves first, and it stops when the link after the accepted prefix expires.
 
+#![allow(clippy::result_large_err, reason = "callers match on the head that an error holds")]
+
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::{mem, num::NonZero, pin::pin, sync::Arc, thread, time::Duration};
 
@@ -70,7 +72,7 @@ pub enum SweepError {
 /// The link that adds `receipt` to `head`.
 pub fn sweep_link(head: Input, receipt: Input, expiry: Expiry) -> Result<Payment, InvalidPayment> {
     let total = head.amount.get().checked_add(receipt.amount.get()).and_then(Amount::new);
-    let output = Output { owner: head.owner, amount: total.ok_or(InvalidPayment::Overflow)? };
+    let output = Output::new(head.owner, total.ok_or(InvalidPayment::Overflow)?);
     Draft::repeatable_transfer(vec![head, receipt], vec![output]).expiring(expiry).seal()
 }
 

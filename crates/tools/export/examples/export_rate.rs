@@ -109,8 +109,7 @@ async fn prepare(folder: &Path, args: &Args) -> Result<()> {
         Archive::create(store, ArchiveManifest { ledger: LEDGER, period_seconds: 1 }, &ranges).await?;
         ledger.archives.push(Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await?);
     }
-    let output =
-        |_| Output { owner: PublicKey(rand::random()), amount: Amount::new(100).expect("it is not zero") };
+    let output = |_| Output::new(PublicKey(rand::random()), Amount::new(100).expect("it is not zero"));
     let mut coins: Vec<Input> = Vec::new();
     while coins.len() < 4 * args.payments {
         let mint = ledger.accept(Draft::mint(0, (0..MINT_OUTPUTS).map(output).collect()), 1).await?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
 use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
-use tollgate_payment::{Backend, Ledger, PaymentKind, Rotation, SignedPayment, Verifier};
+use tollgate_payment::{Asset, Backend, Ledger, PaymentKind, Rotation, SignedPayment, Verifier};
 use tollgate_topology::Timestamp;
 
 use crate::issuers::check_terms;
@@ -153,8 +153,11 @@ fn rows_of(
         totals.coins_made += u64::from(payment.output_count());
         match payment.kind() {
             PaymentKind::Transfer => {}
-            PaymentKind::Mint => totals.minted += u128::from(payment.output_sum()),
-            PaymentKind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
+            PaymentKind::Mint => totals.minted += u128::from(payment.output_sum(Asset::FOUNDING)),
+            PaymentKind::Redeem => {
+                totals.redeemed +=
+                    u128::from(payment.input_sum(Asset::FOUNDING) - payment.output_sum(Asset::FOUNDING))
+            }
         }
         if let Some(ledger) = &ledger {
             check_terms((ledger, rotations), payment, timestamp)?;

@@ -74,9 +74,9 @@ pub(crate) fn key(coin: &Input) -> [u8; KEY_BYTES] {
 
 pub(crate) fn coin(key: &[u8]) -> Result<Input> {
     let key: &[u8; KEY_BYTES] = key.try_into()?;
-    Ok(Input {
-        owner: PublicKey(key[..32].try_into()?),
-        amount: Amount::new(u64::from_be_bytes(key[33..41].try_into()?)).context("a coin has no amount")?,
-        coin: PaymentId(key[41..73].try_into()?).coin(u16::from_be_bytes([key[73], key[74]])),
-    })
+    Ok(Input::new(
+        PaymentId(key[41..73].try_into()?).coin(u16::from_be_bytes([key[73], key[74]])),
+        PublicKey(key[..32].try_into()?),
+        Amount::new(u64::from_be_bytes(key[33..41].try_into()?)).context("a coin has no amount")?,
+    ))
 }

@@ -83,16 +83,12 @@ impl Posting {
 
     /// The owner's coins that the payment spent.
     pub fn spent(&self) -> impl Iterator<Item = Input> {
-        self.inputs.iter().map(|&(coin, amount)| Input { coin, owner: self.owner, amount })
+        self.inputs.iter().map(|&(coin, amount)| Input::new(coin, self.owner, amount))
     }
 
     /// The owner's coins that the payment made.
     pub fn made(&self) -> impl Iterator<Item = Input> {
-        self.outputs.iter().map(|&(index, amount)| Input {
-            coin: self.id.coin(index),
-            owner: self.owner,
-            amount,
-        })
+        self.outputs.iter().map(|&(index, amount)| Input::new(self.id.coin(index), self.owner, amount))
     }
 
     /// The owner's own money that came back.

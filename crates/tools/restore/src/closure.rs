@@ -60,8 +60,7 @@ mod tests {
         let pay = |(serial, (picks, lifetime)): (u64, (Vec<Index>, u64))| {
             let picks = picks.iter().take(coins.len());
             let inputs = Vec::from_iter(picks.map(|pick| coins.swap_remove(pick.index(coins.len()))));
-            let outputs =
-                |count| vec![Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() }; count];
+            let outputs = |count| vec![Output::new(PublicKey([1; 32]), Amount::new(1).unwrap()); count];
             let draft = match inputs.len() {
                 0 => Draft::mint(serial, outputs(2)),
                 count => Draft {

@@ -113,7 +113,7 @@ mod tests {
 
     /// The first payment mints a coin for each owner. Each step spends some coins, and shares them out between two owners.
     fn history(steps: &[(Vec<Index>, [u8; 2], u64)]) -> Vec<Survivor> {
-        let to = |key, amount| Some(Output { owner: PublicKey([key + 1; 32]), amount: Amount::new(amount)? });
+        let to = |key, amount| Some(Output::new(PublicKey([key + 1; 32]), Amount::new(amount)?));
         let seal = |draft: Draft| draft.expiring(Expiry(1)).seal().unwrap();
         let mint = seal(Draft::mint(0, (0..OWNERS).filter_map(|key| to(key, 1000)).collect()));
         let (mut coins, mut payments) = (Vec::from_iter(mint.coins()), vec![mint]);

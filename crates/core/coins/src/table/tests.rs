@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use proptest::{collection::vec, prelude::*};
-use tollgate_payment::{PaymentId, PublicKey};
+use tollgate_payment::{Asset, PaymentId, PublicKey};
 
 use super::*;
 use crate::TagKey;
@@ -29,7 +29,7 @@ impl Spread {
         };
         let mut id = [0; 32];
         id[..4].copy_from_slice(&prefix.to_be_bytes());
-        let tag = TagKey([7; 16]).tag(&PaymentId(id).coin(n), &PublicKey([1; 32]));
+        let tag = TagKey([7; 16]).tag(&PaymentId(id).coin(n), &PublicKey([1; 32]), Asset::FOUNDING);
         if matches!(self, Self::OneBucket) { CoinTag(tag.0 | u128::from(u64::MAX)) } else { tag }
     }
 }

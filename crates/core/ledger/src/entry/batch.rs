@@ -70,10 +70,10 @@ impl Batch {
             let payment = Payment::of_parts(commit.id, &submissions[commit.submission.clone()]);
             let (first_input, first_output) = (inputs.count(), outputs.count());
             for input in inputs_in(&payment, range) {
-                inputs.push(input.parent(), input.index(), input.spent().owner());
+                inputs.push(input.parent(), input.index(), input.spent().owner(), input.spent().asset());
             }
             for (index, output) in payment.outputs_in_place().enumerate() {
-                outputs.push(&commit.id.0, index as u16, output.owner());
+                outputs.push(&commit.id.0, index as u16, output.owner(), output.asset());
             }
             commit.inputs = sought.len() + first_input..sought.len() + inputs.count();
             commit.outputs = first_output..outputs.count();

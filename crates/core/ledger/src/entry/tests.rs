@@ -1,6 +1,8 @@
 use proptest::{collection::vec, prelude::*};
 use tollgate_coins::TagKey;
-use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey};
+use tollgate_payment::{
+    Amount, Asset, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey,
+};
 use tollgate_topology::ClientId;
 
 use super::*;
@@ -13,18 +15,18 @@ fn name() -> impl Strategy<Value = [u8; 32]> {
 
 fn input() -> impl Strategy<Value = Input> {
     (name(), any::<u16>(), name(), 1..1u64 << 61, 0..61u32).prop_map(|(id, index, owner, amount, shift)| {
-        Input {
-            coin: PaymentId(id).coin(index),
-            owner: PublicKey(owner),
-            amount: Amount::new((amount >> shift).max(1)).unwrap(),
-        }
+        Input::new(
+            PaymentId(id).coin(index),
+            PublicKey(owner),
+            Amount::new((amount >> shift).max(1)).unwrap(),
+        )
     })
 }
 
 fn payment() -> impl Strategy<Value = Payment> {
     let parts = (vec(input(), 1..5), any::<u64>(), vec(any::<u8>(), 0..=64), 0..4, any::<u32>());
     parts.prop_filter_map("a repeated input", |(inputs, nonce, reference, kind, expiry)| {
-        let outputs = inputs.iter().map(|&Input { owner, amount, .. }| Output { owner, amount }).collect();
+        let outputs = inputs.iter().map(|&Input { owner, amount, .. }| Output::new(owner, amount)).collect();
         let draft = match kind {
             0 => Draft::mint(0, outputs),
             1 => Draft::repeatable_redeem(inputs, Vec::new()),
@@ -58,7 +60,7 @@ fn write() -> impl Strategy<Value = Write> {
 }
 
 fn with_step(write: &Write, mut read: impl FnMut(Step)) {
-    let tag = |coin| TagKey([7; 16]).tag(coin, &PublicKey([1; 32]));
+    let tag = |coin| TagKey([7; 16]).tag(coin, &PublicKey([1; 32]), Asset::FOUNDING);
     match write {
         Write::Settle { coin } => read(Step::Settle(tag(coin))),
         Write::Release { coin, ticket } => read(Step::Release(tag(coin), *ticket)),

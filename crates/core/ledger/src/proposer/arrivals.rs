@@ -59,14 +59,19 @@ impl Proposer {
         let fetches = &mut Fetches::default();
         for PendingWrite { write, .. } in writes.iter() {
             match write {
-                Write::Claim { input: Input { coin, owner, .. }, .. } => {
+                Write::Claim { input: Input { coin, owner, asset, .. }, .. } => {
                     self.busy.prefetch(coin, fetches);
-                    inputs.push(&coin.payment.0, coin.index, &owner.0);
+                    inputs.push(&coin.payment.0, coin.index, &owner.0, *asset);
                 }
                 Write::Commit { payment, .. } => {
                     for input in inputs_in(payment, state.range()) {
                         self.busy.prefetch(&input.coin(), fetches);
-                        inputs.push(input.parent(), input.index(), input.spent().owner());
+                        inputs.push(
+                            input.parent(),
+                            input.index(),
+                            input.spent().owner(),
+                            input.spent().asset(),
+                        );
                     }
                     self.accepting.prefetch(payment.id_in_place(), fetches);
                 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tollgate_coins::prefetch_at;
 use tollgate_multiraft::Proposal;
-use tollgate_payment::{Checksum, Input, PublicKey};
+use tollgate_payment::{Asset, Checksum, Input, PublicKey};
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
 use super::turn::ScreeningProgress;
@@ -60,6 +60,7 @@ pub(super) struct Sender {
     arrived: Now,
     /// Of a Claim's coin.
     owner: PublicKey,
+    asset: Asset,
 }
 
 impl Sender {
@@ -67,16 +68,22 @@ impl Sender {
     pub fn of(
         &PendingWrite { caller, client, waiting, is_offered, arrived, ref write, .. }: &PendingWrite,
     ) -> Self {
-        let owner = if let Write::Claim { input, .. } = write { input.owner } else { PublicKey([0; 32]) };
-        Self { caller, client, waiting, is_offered, arrived, owner }
+        let (owner, asset) = if let Write::Claim { input, .. } = write {
+            (input.owner, input.asset)
+        } else {
+            (PublicKey([0; 32]), Asset::FOUNDING)
+        };
+        Self { caller, client, waiting, is_offered, arrived, owner, asset }
     }
 
     /// Puts a Claim or a Commit together again, to be screened once more.
     pub fn into_pending(self, step: Step) -> PendingWrite {
         let write = match step {
-            Step::Claim(&ClaimStep { payment, ticket, coin, amount, .. }) => {
-                Write::Claim { payment, ticket, input: Input { coin, owner: self.owner, amount } }
-            }
+            Step::Claim(&ClaimStep { payment, ticket, coin, amount, .. }) => Write::Claim {
+                payment,
+                ticket,
+                input: Input { coin, owner: self.owner, amount, asset: self.asset },
+            },
             Step::Commit(commit) => commit.to_write(),
             _ => unreachable!("only a Claim or a Commit waits"),
         };
@@ -191,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_payment_that_changes_after_its_screening_is_not_proposed() {
-        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(300).unwrap() };
+        let output = Output::new(PublicKey([1; 32]), Amount::new(300).unwrap());
         let signed = tollgate_payment::Draft::mint(0, vec![output])
             .seal()
             .unwrap()

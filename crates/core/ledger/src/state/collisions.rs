@@ -1,6 +1,6 @@
 //! What a shard does if two inputs have one tag. Nobody can find such a pair, so these tests forge the tags.
 
-use tollgate_payment::{Draft, PublicKey};
+use tollgate_payment::{Draft, Output, PublicKey};
 
 use super::*;
 
@@ -28,7 +28,7 @@ fn commit(payment: &Payment) -> Write {
 }
 
 fn output(amount: u64) -> Output {
-    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() }
+    Output::new(PublicKey([1; 32]), Amount::new(amount).unwrap())
 }
 
 /// Returns a shard with one coin, that coin, and a made-up coin that the tests give the same tag.

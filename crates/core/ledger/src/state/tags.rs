@@ -44,7 +44,7 @@ impl<H> ShardState<H> {
     }
 
     pub(super) fn tag(&self, input: &Input) -> CoinTag {
-        self.tag_key.tag(&input.coin, &input.owner)
+        self.tag_key.tag(&input.coin, &input.owner, input.asset)
     }
 }
 

@@ -26,7 +26,7 @@ impl<H> ShardState<H> {
         let reason = match since {
             _ if self.ledger_time().seconds() < terms.not_before.into() => RetryReason::TooEarly,
             _ if !payment.needs_issuer() => return Ok(()),
-            _ if terms.issuer != *issuer => RetryReason::NotIssuer,
+            _ if terms.issuer != *issuer || !payment.first_asset().is_founding() => RetryReason::NotIssuer,
             Some(since) if self.watermark() >= *since => return Ok(()),
             _ => RetryReason::TooEarly,
         };

@@ -112,7 +112,7 @@ fn a_settled_claim_does_not_show_that_its_payment_is_accepted() {
 }
 
 fn scattered(input: Input, nonce: u64) -> Payment {
-    let output = Output { owner: input.owner, amount: input.amount };
+    let output = Output::new(input.owner, input.amount);
     Draft { nonce, placement: Placement::Scatter, ..Draft::repeatable_transfer(vec![input], vec![output]) }
         .seal()
         .unwrap()

@@ -16,7 +16,7 @@ pub const END: u32 = 1 << 31;
 /// `count` coins that are worth `sum` together.
 fn outputs(count: usize, sum: u64) -> Vec<Output> {
     let amounts = std::iter::once(sum + 1 - count as u64).chain(std::iter::repeat_n(1, count - 1));
-    amounts.map(|it| Output { owner: PublicKey([1; 32]), amount: Amount::new(it).unwrap() }).collect()
+    amounts.map(|it| Output::new(PublicKey([1; 32]), Amount::new(it).unwrap())).collect()
 }
 
 pub struct FullShard {
@@ -59,8 +59,7 @@ impl FullShard {
         let mut parent = [0xff; 32];
         parent[24..].copy_from_slice(&self.nonce.to_be_bytes());
         let (owner, amount) = (PublicKey([1; 32]), Amount::new(10).unwrap());
-        let foreign =
-            (0..elsewhere).map(|index| Input { coin: PaymentId(parent).coin(index), owner, amount });
+        let foreign = (0..elsewhere).map(|index| Input::new(PaymentId(parent).coin(index), owner, amount));
         let inputs: Vec<Input> = foreign.chain(self.coins.drain(..here)).collect();
         let sum = inputs.iter().map(|input| input.amount.get()).sum();
         let payment = self.at_home(Draft::repeatable_transfer(inputs, outputs(made, sum)));

@@ -14,7 +14,7 @@ const MOST_LOOKUPS_IN_A_TURN: usize = 8192 + 2 * MAX_INPUTS;
 /// Gathers the inputs into one coin.
 fn gather(inputs: &[Input], nonce: u64) -> Payment {
     let amount = Amount::new(inputs.iter().map(|input| input.amount.get()).sum()).unwrap();
-    let output = Output { owner: PublicKey([2; 32]), amount };
+    let output = Output::new(PublicKey([2; 32]), amount);
     Draft { nonce, ..Draft::repeatable_transfer(inputs.to_vec(), vec![output]) }.seal().unwrap()
 }
 

@@ -171,14 +171,12 @@ impl TestLeader {
 }
 
 pub fn mint(nonce: u64) -> Payment {
-    Draft::mint(nonce, vec![Output { owner: PublicKey([1; 32]), amount: Amount::new(10).unwrap() }])
-        .seal()
-        .unwrap()
+    Draft::mint(nonce, vec![Output::new(PublicKey([1; 32]), Amount::new(10).unwrap())]).seal().unwrap()
 }
 
 /// Payments of one coin with different nonces are rivals.
 pub fn pay(input: Input, nonce: u64) -> Payment {
-    let output = Output { owner: PublicKey([2; 32]), amount: input.amount };
+    let output = Output { owner: PublicKey([2; 32]), ..input.output() };
     Draft { nonce, ..Draft::repeatable_transfer(vec![input], vec![output]) }.seal().unwrap()
 }
 

@@ -164,7 +164,7 @@ fn one_stall_does_not_make_a_shard_look_congested() {
 #[test]
 fn a_slow_input_does_not_make_the_home_look_slow() {
     let (mut shard_client, group) = to_one_shard();
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let (payment, ticket, after) =
         (Draft::mint(0, vec![output]).seal().unwrap(), Ticket::default(), Timestamp::ZERO);
     let id = payment.id();
@@ -188,7 +188,7 @@ fn a_slow_input_does_not_make_the_home_look_slow() {
 
 #[test]
 fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let input = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
     let claim = Op::Write(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
     for (now, is_remembered) in [(PARK_LIMIT, true), (2 * PARK_LIMIT, true), (3 * PARK_LIMIT, false)] {
@@ -294,7 +294,7 @@ fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
 #[test]
 fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
     let (mut shard_client, _) = to_one_shard();
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let payment = Draft::mint(0, vec![output; MAX_OUTPUTS]).seal().unwrap();
     let bytes = payment.submission().len();
     let commit = Op::Write(Write::Commit {
@@ -321,7 +321,7 @@ fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
 /// Clones of a machine have one counter, and may have one clock. Each would take the other's reply for its own.
 #[test]
 fn clones_number_different_requests_about_one_payment_differently() {
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let parent = Draft::mint(0, vec![output; 2]).seal().unwrap();
     let claim = |rival, index| Write::Claim {
         payment: PaymentId([rival; 32]),
@@ -352,7 +352,7 @@ fn no_two_lives_of_a_validator_give_their_first_calls_one_number() {
 fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
     let ((mut client, _), mut random) = (to_one_shard(), StdRng::seed_from_u64(seed));
     let (mut now, mut open, mut offers, mut lines) = (Now::ZERO, Vec::new(), Vec::new(), Vec::new());
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let (ticket, after, waiting) =
         (Ticket::default(), Timestamp(7), Waiting { limit_ms: 9, ..Waiting::default() });
     for step in 0..300 {

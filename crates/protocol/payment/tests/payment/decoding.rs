@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::{collection::vec, prelude::*, sample::Index};
-use tollgate_payment::{Payment, PaymentKind, Placement, PublicKey};
+use tollgate_payment::{Packer, Payment, PaymentKind, Placement, PublicKey, Unpacker};
 
 use super::*;
 
@@ -16,22 +16,31 @@ fn fields(payment: &Payment) -> Draft {
         inputs: payment.inputs().collect(),
         outputs: payment.outputs().collect(),
         reference: payment.reference().to_vec(),
+        key: payment.key(),
     }
 }
 
 /// An independent statement of the rules, written as plainly as possible.
 fn obeys_the_rules(draft: &Draft) -> bool {
-    let inputs: u128 = draft.inputs.iter().map(|input| u128::from(input.amount.get())).sum();
-    let outputs: u128 = draft.outputs.iter().map(|output| u128::from(output.amount.get())).sum();
+    let sums = |asset: &Asset| {
+        let inputs =
+            draft.inputs.iter().filter(|it| it.asset == *asset).map(|it| u128::from(it.amount.get()));
+        let outputs =
+            draft.outputs.iter().filter(|it| it.asset == *asset).map(|it| u128::from(it.amount.get()));
+        (inputs.sum::<u128>(), outputs.sum::<u128>())
+    };
+    let assets: BTreeSet<_> =
+        draft.inputs.iter().map(|it| it.asset).chain(draft.outputs.iter().map(|it| it.asset)).collect();
+    let sums = Vec::from_iter(assets.iter().map(sums));
     let coins: BTreeSet<_> = draft.inputs.iter().map(|input| input.coin).collect();
     let fits_its_kind = match draft.kind {
-        PaymentKind::Transfer => inputs > 0 && inputs == outputs,
-        PaymentKind::Mint => inputs == 0 && outputs > 0 && draft.placement == Placement::Scatter,
-        PaymentKind::Redeem => inputs > outputs,
+        PaymentKind::Transfer => !sums.is_empty() && sums.iter().all(|(inputs, outputs)| inputs == outputs),
+        PaymentKind::Mint => matches!(sums[..], [(0, _)]) && draft.placement == Placement::Scatter,
+        PaymentKind::Redeem => matches!(sums[..], [(inputs, outputs)] if inputs > outputs),
     };
     fits_its_kind
         && coins.len() == draft.inputs.len()
-        && inputs.max(outputs) <= u64::MAX.into()
+        && sums.iter().all(|&(inputs, outputs)| inputs.max(outputs) <= u64::MAX.into())
         && draft.reference.len() <= 64
 }
 
@@ -39,11 +48,11 @@ fn obeys_the_rules(draft: &Draft) -> bool {
 fn any_draft() -> impl Strategy<Value = Draft> {
     let amount =
         prop_oneof![8 => 1..=3u64, 1 => u64::MAX - 1..=u64::MAX].prop_map(|n| Amount::new(n).unwrap());
-    let output =
-        (0..3u8, amount).prop_map(|(owner, amount)| Output { owner: PublicKey([owner; 32]), amount });
-    let input = (0..3u8, 0..3u16, output.clone()).prop_map(|(parent, index, Output { owner, amount })| {
-        Input { coin: PaymentId([parent; 32]).coin(index), owner, amount }
-    });
+    let code = prop::sample::select(&["", "", "", "EUR"][..]);
+    let output = (0..3u8, amount, code)
+        .prop_map(|(owner, amount, code)| Output::new(PublicKey([owner; 32]), amount).of(asset(code)));
+    let input = (0..3u8, 0..3u16, output.clone())
+        .prop_map(|(parent, index, output)| output.at(PaymentId([parent; 32]).coin(index)));
     let kind = prop::sample::select(&[PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][..]);
     let placement = prop::sample::select(&[Placement::Scatter, Placement::Follow][..]);
     (kind, placement, any::<u64>(), vec(input, 0..4), vec(output, 0..4), vec(any::<u8>(), 0..70)).prop_map(
@@ -55,6 +64,7 @@ fn any_draft() -> impl Strategy<Value = Draft> {
             inputs,
             outputs,
             reference,
+            key: TransferKey::new([nonce as u8 % 2; 16]),
         },
     )
 }
@@ -63,7 +73,10 @@ fn samples() -> Vec<SignedPayment> {
     let two_owners = vec![input(0, ALICE, 1), input(1, BOB, 256)];
     let redemption =
         Draft { reference: b"note".into(), ..Draft::repeatable_redeem(two_owners, vec![output(BOB, 1)]) };
-    [transfer(), Draft::mint(1, vec![output(ALICE, 1)]), redemption].iter().map(sign).collect()
+    [transfer(), Draft::mint(1, vec![output(ALICE, 1)]), redemption, exchange(), keyed_transfer()]
+        .iter()
+        .map(sign)
+        .collect()
 }
 
 /// Overwrites, inserts and deletes bytes, most often in the header.
@@ -102,6 +115,15 @@ proptest! {
             prop_assert!(obeys_the_rules(&draft));
             prop_assert_eq!([&draft.encode().unwrap(), signed.signatures().as_flattened()].concat(), bytes);
         }
+    }
+
+    #[test]
+    fn a_payment_is_unpacked_as_it_was_packed(signed in prop::sample::select(samples())) {
+        let (mut packer, mut bytes) = (Packer::with_capacity(0), Vec::new());
+        packer.payment(&signed.payment().borrowed());
+        let mut unpacker = Unpacker::new(packer.written());
+        unpacker.payment(&mut bytes);
+        prop_assert_eq!((&bytes[..], unpacker.rest()), (&signed.bytes()[..], &[][..]));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Tests of the payment crate, through its public interface.
 
 mod addresses;
+mod assets;
 mod decoding;
 mod policies;
 mod requests;
@@ -9,8 +10,8 @@ mod signatures;
 mod vectors;
 
 use tollgate_payment::{
-    Amount, Backend, Draft, Expiry, Input, Ledger, LedgerId, Output, PaymentId, Rejection, SecretKey,
-    SignedPayment, Verifier,
+    Amount, Asset, Backend, Draft, Expiry, Input, Ledger, LedgerId, Output, PaymentId, Rejection, SecretKey,
+    SignedPayment, TransferKey, Verifier,
 };
 
 const ISSUER: u8 = 0;
@@ -28,19 +29,35 @@ fn ledger() -> Ledger {
 }
 
 fn output(who: u8, amount: u64) -> Output {
-    Output { owner: key(who).public(), amount: Amount::new(amount).unwrap() }
+    Output::new(key(who).public(), Amount::new(amount).unwrap())
 }
 
 /// Output `index` of one made-up parent.
 fn input(index: u16, who: u8, amount: u64) -> Input {
-    let Output { owner, amount } = output(who, amount);
-    Input { coin: PaymentId([0xab; 32]).coin(index), owner, amount }
+    let Output { owner, amount, .. } = output(who, amount);
+    Input::new(PaymentId([0xab; 32]).coin(index), owner, amount)
 }
 
 /// Alice pays Bob 70 of her 100.
 fn transfer() -> Draft {
     Draft::repeatable_transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)])
         .expiring(EXPIRY)
+}
+
+fn asset(code: &str) -> Asset {
+    code.parse().unwrap()
+}
+
+/// Alice gives Bob 70 of her 100 euros, for 80 of the founding asset.
+fn exchange() -> Draft {
+    let inputs = vec![input(0, ALICE, 100).of(asset("EUR")), input(1, BOB, 80)];
+    let outputs =
+        vec![output(BOB, 70).of(asset("EUR")), output(ALICE, 30).of(asset("EUR")), output(ALICE, 80)];
+    Draft::repeatable_transfer(inputs, outputs).expiring(EXPIRY)
+}
+
+fn keyed_transfer() -> Draft {
+    Draft { key: TransferKey::new(*b"a key of 16 byte"), reference: b"order-42".into(), ..transfer() }
 }
 
 fn sign(draft: &Draft) -> SignedPayment {

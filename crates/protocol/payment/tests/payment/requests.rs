@@ -50,6 +50,46 @@ pub fn invalid_vectors() -> Vec<Value> {
     cases.map(vector).into()
 }
 
+pub fn valid_vectors_v2() -> Vec<Value> {
+    let vector = |(amount, code): (u64, &str)| {
+        let request = request(BOB, amount, "order-42").of(asset(code));
+        assert_eq!(request.to_string().parse(), Ok(request.clone()));
+        json!({
+            "ledger": request.ledger(), "address": request.address(), "amount": request.amount(), "asset": code,
+            "reference": "order-42", "request": request,
+        })
+    };
+    [(70, "EUR"), (0, "POINTS24")].map(vector).into()
+}
+
+pub fn invalid_vectors_v2() -> Vec<Value> {
+    let good = request(BOB, 70, "order-42").of(asset("EUR")).to_string();
+    let vector = |(name, to): (&str, &str)| {
+        let text = good.replace("asset=EUR", &format!("asset={to}"));
+        assert!(text.parse::<PaymentRequest>().is_err(), "{name}");
+        json!({ "name": name, "request": text })
+    };
+    let cases = [
+        ("an empty asset", ""),
+        ("an asset in lower case", "eur"),
+        ("an asset of nine characters", "POINTS024"),
+        ("an asset that begins with a digit", "1EUR"),
+        ("an asset that ends in a zero byte", "EUR%00"),
+        ("two assets", "EUR&asset=USD"),
+    ];
+    cases.map(vector).into()
+}
+
+#[test]
+fn a_request_is_settled_only_in_its_asset() {
+    let inputs = vec![input(0, ALICE, 70).of(asset("EUR")), input(1, ALICE, 5)];
+    let draft = Draft::repeatable_transfer(inputs, vec![output(BOB, 70).of(asset("EUR")), output(BOB, 5)]);
+    let payment = Draft { reference: b"order-42".into(), ..draft }.seal().unwrap();
+    let settles = |amount, code| request(BOB, amount, "order-42").of(asset(code)).is_settled_by(&payment);
+    assert!(settles(70, "EUR") && settles(5, ""));
+    assert!(!settles(71, "EUR") && !settles(6, "") && !settles(0, "USD"));
+}
+
 #[test]
 fn a_request_that_is_cut_short_anywhere_is_refused() {
     let text = request(BOB, 70, "order-42").to_string();

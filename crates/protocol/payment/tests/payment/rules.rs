@@ -26,8 +26,8 @@ fn a_transfer_balances_exactly() {
     let paying =
         |amount| fault(Draft::repeatable_transfer(vec![input(0, ALICE, 100)], vec![output(BOB, amount)]));
     assert_eq!(paying(100), None);
-    assert_eq!(paying(99), Some(Unbalanced { inputs: 100, outputs: 99 }));
-    assert_eq!(paying(101), Some(Unbalanced { inputs: 100, outputs: 101 }));
+    assert_eq!(paying(99), Some(Unbalanced { asset: Asset::FOUNDING, inputs: 100, outputs: 99 }));
+    assert_eq!(paying(101), Some(Unbalanced { asset: Asset::FOUNDING, inputs: 100, outputs: 101 }));
     assert_eq!(fault(Draft { inputs: vec![], ..transfer() }), Some(NoInputs));
     assert_eq!(fault(Draft { outputs: vec![], ..transfer() }), Some(NoOutputs));
 }
@@ -46,7 +46,10 @@ fn a_redemption_removes_something() {
     let keeping = |change| fault(Draft::repeatable_redeem(vec![input(0, ALICE, 100)], change));
     assert_eq!(keeping(vec![]), None);
     assert_eq!(keeping(vec![output(ALICE, 99)]), None);
-    assert_eq!(keeping(vec![output(ALICE, 100)]), Some(Unbalanced { inputs: 100, outputs: 100 }));
+    assert_eq!(
+        keeping(vec![output(ALICE, 100)]),
+        Some(Unbalanced { asset: Asset::FOUNDING, inputs: 100, outputs: 100 })
+    );
     assert_eq!(fault(Draft::repeatable_redeem(vec![], vec![])), Some(NoInputs));
 }
 
@@ -76,6 +79,7 @@ fn the_first_repeat_of_a_coin_is_named_whatever_is_said_of_its_owner() {
 fn the_largest_payment_is_allowed_and_nothing_larger() {
     let largest = Draft {
         reference: vec![b'r'; MAX_REFERENCE_BYTES],
+        key: keyed_transfer().key,
         ..Draft::repeatable_transfer(small_inputs(MAX_INPUTS), vec![output(BOB, 1); MAX_OUTPUTS])
     };
     let signed = largest.seal().unwrap().with_signatures(&vec![[0; 64]; MAX_INPUTS]).unwrap();

@@ -64,7 +64,7 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
         ("nothing", vec![], Reason::Malformed, None),
         ("a header cut short", good[..19].to_vec(), Reason::Malformed, None),
         ("a body cut short", good[..100].to_vec(), Reason::Malformed, None),
-        ("version 2", with(0, &[2]), Reason::UnsupportedVersion, None),
+        ("version 3", with(0, &[3]), Reason::UnsupportedVersion, None),
         ("kind 3", with(1, &[3]), Reason::Malformed, None),
         ("placement 2", with(2, &[2]), Reason::Malformed, None),
         ("a reference of 65 bytes", with(3, &[65]), Reason::ReferenceTooLong, None),
@@ -100,11 +100,94 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
     ]
 }
 
+fn valid_drafts_v2() -> Vec<(&'static str, Draft)> {
+    let (euro, points) = (asset("EUR"), asset("POINTS24"));
+    let largest = Draft::repeatable_transfer(
+        vec![input(0, ALICE, u64::MAX).of(euro), input(1, BOB, u64::MAX).of(points)],
+        vec![output(ALICE, u64::MAX).of(points), output(BOB, u64::MAX).of(euro)],
+    );
+    vec![
+        ("an exchange", exchange()),
+        ("a key and a reference, in the founding asset", keyed_transfer()),
+        ("an exchange with a key", Draft { key: keyed_transfer().key, ..exchange() }),
+        ("the largest amount of each of two assets", largest),
+        (
+            "a mint of an asset whose issuer is the founding one",
+            Draft::mint(1, vec![output(ALICE, 1000).of(euro)]).expiring(EXPIRY),
+        ),
+        (
+            "a redemption of an asset whose redeemer is the founding issuer",
+            Draft::repeatable_redeem(vec![input(0, ALICE, 100).of(euro)], vec![output(ALICE, 40).of(euro)])
+                .expiring(EXPIRY),
+        ),
+    ]
+}
+
+fn invalid_submissions_v2() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
+    let signed = sign(&exchange());
+    let (good, end, euro) = (signed.bytes(), signed.payment().body().len(), asset("EUR"));
+    let with = |at: usize, bytes: &[u8]| [&good[..at], bytes, &good[at + bytes.len()..]].concat();
+    let (key, assets) = (end - 5 * 8 - 16, end - 5 * 8);
+    let renamed = |code: &[u8; 8]| with(assets, &[*code, [0; 8], *code, *code].concat());
+    let unsigned = |draft: Draft| draft.encode().unwrap();
+    let transfer = |inputs, outputs| unsigned(Draft::repeatable_transfer(inputs, outputs));
+    let redeem = |change| unsigned(Draft::repeatable_redeem(vec![input(0, ALICE, 9).of(euro)], vec![change]));
+    let (euros, others) = (input(0, ALICE, 70).of(euro), input(1, BOB, 80));
+    vec![
+        ("assets cut short", good[..end - 1].to_vec(), Reason::Malformed, None),
+        ("version 2 with no key and only the founding asset", renamed(&[0; 8]), Reason::Malformed, None),
+        ("an asset in lower case", renamed(b"eur\0\0\0\0\0"), Reason::Malformed, None),
+        ("an asset that begins with a digit", renamed(b"1EUR\0\0\0\0"), Reason::Malformed, None),
+        ("an asset with a gap", renamed(b"EUR\0\0\0\0A"), Reason::Malformed, None),
+        ("an asset padded with spaces", renamed(b"EUR     "), Reason::Malformed, None),
+        (
+            "a mint of two assets",
+            unsigned(Draft::mint(1, vec![output(ALICE, 1).of(euro), output(ALICE, 1)])),
+            Reason::MixedAssets,
+            None,
+        ),
+        ("a redemption with change in another asset", redeem(output(ALICE, 1)), Reason::MixedAssets, None),
+        ("a redemption of no euros", redeem(output(ALICE, 9).of(euro)), Reason::Unbalanced, None),
+        (
+            "euros in, the founding asset out",
+            transfer(vec![euros], vec![output(BOB, 70)]),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "an exchange with its amounts swapped",
+            transfer(vec![euros, others], vec![output(BOB, 80).of(euro), output(ALICE, 70)]),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "an asset that is only put in",
+            transfer(vec![euros, others], vec![output(ALICE, 80)]),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "an asset that is only taken out",
+            transfer(vec![others], vec![output(ALICE, 80), output(BOB, 1).of(euro)]),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "outputs of one asset that overflow",
+            transfer(vec![euros], vec![output(BOB, u64::MAX).of(euro), output(BOB, 71).of(euro)]),
+            Reason::Overflow,
+            None,
+        ),
+        ("an asset renamed after signing", renamed(b"USD\0\0\0\0\0"), Reason::BadSignature, Some(0)),
+        ("a key added after signing", with(key, &[1]), Reason::BadSignature, Some(0)),
+    ]
+}
+
 fn valid_vector((name, draft): (&str, Draft)) -> Value {
     let signed = sign(&draft);
     assert_eq!(verify(std::slice::from_ref(&signed)), [Ok(())], "{name}");
     let payment = signed.payment();
-    json!({
+    let mut vector = json!({
         "name": name,
         "fields": {
             "kind": draft.kind,
@@ -122,7 +205,11 @@ fn valid_vector((name, draft): (&str, Draft)) -> Value {
         "signers": Vec::from_iter(payment.signers(&ledger())),
         "signed_message": hex::encode(ledger().id.signed_message(&payment.digest())),
         "encoded": hex::encode(signed.bytes()),
-    })
+    });
+    if let Some(key) = draft.key {
+        vector["fields"]["key"] = json!(key);
+    }
+    vector
 }
 
 fn invalid_vector((name, bytes, reason, input): (&str, Vec<u8>, Reason, Option<u16>)) -> Value {
@@ -184,6 +271,10 @@ fn the_published_vectors_are_right() {
         "invalid_proofs": policies::invalid_proof_vectors(),
         "requests": requests::valid_vectors(),
         "invalid_requests": requests::invalid_vectors(),
+        "requests_v2": requests::valid_vectors_v2(),
+        "invalid_requests_v2": requests::invalid_vectors_v2(),
+        "valid_v2": Vec::from_iter(valid_drafts_v2().into_iter().map(valid_vector)),
+        "invalid_v2": Vec::from_iter(invalid_submissions_v2().into_iter().map(invalid_vector)),
         "valid": Vec::from_iter(valid_drafts().into_iter().map(valid_vector)),
         "invalid": Vec::from_iter(invalid_submissions().into_iter().map(invalid_vector)),
     });

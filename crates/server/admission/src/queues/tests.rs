@@ -392,8 +392,8 @@ fn an_offer_does_not_leave_the_lock_with_a_thread_that_has_yet_to_run() {
 
 fn sweeper(client: u32, inputs: u16) -> TestClient {
     let (owner, amount) = (PublicKey([1; 32]), |it| Amount::new(it).unwrap());
-    let input = |index| Input { coin: PaymentId([0; 32]).coin(index), owner, amount: amount(1) };
-    let output = Output { owner, amount: amount(inputs.into()) };
+    let input = |index| Input::new(PaymentId([0; 32]).coin(index), owner, amount(1));
+    let output = Output::new(owner, amount(inputs.into()));
     let sweep = Draft::repeatable_transfer((0..inputs).map(input).collect(), vec![output]);
     let sweep = sweep.seal().unwrap().with_signatures(&[[0; 64]]).unwrap();
     TestClient { bytes: sweep.bytes().clone(), ..TestClient::of(client) }

@@ -8,7 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::{Version, request::Parts};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use tollgate_payment::{Amount, CoinId, PublicKey};
+use tollgate_payment::{Amount, Asset, CoinId, PublicKey};
 use tollgate_proto::MAX_BATCH_BYTES;
 
 use crate::meter::{Meter, SENDING_TOO_MUCH, is_over_quota};
@@ -30,7 +30,7 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathId<T>
 }
 
 /// The `{id}` of a coin, with the `owner` and the `amount` if the query states them.
-pub struct StatedCoin(pub CoinId, pub Option<PublicKey>, pub Option<Amount>);
+pub struct StatedCoin(pub CoinId, pub Option<PublicKey>, pub Option<Amount>, pub Option<Asset>);
 
 impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     type Rejection = ApiError;
@@ -38,7 +38,7 @@ impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let PathId(coin) = PathId::from_request_parts(parts, state).await?;
         let Query(query) = Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?;
-        Ok(Self(coin, parameter(&query, "owner")?, parameter(&query, "amount")?))
+        Ok(Self(coin, parameter(&query, "owner")?, parameter(&query, "amount")?, parameter(&query, "asset")?))
     }
 }
 

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::{Extension, Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use tollgate_payment::{ClientRequest, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus};
+use tollgate_payment::{
+    Asset, ClientRequest, CoinStatus, Input, Output, PaymentId, PaymentLookup, PaymentStatus,
+};
 use tollgate_proto::MAX_BATCH_REQUESTS;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
@@ -89,14 +91,14 @@ enum Failures {
 
 /// What one must know to sign for this ledger
 #[utoipa::path(get, path = "/v1/ledger", tag = "ledger", responses(
-    (status = 200, body = LedgerReply, description = "Only `time` ever changes."),
+    (status = 200, body = LedgerReply, description = "`id` and `issuer` never change."),
     (status = 401, body = ApiError, description = "The credential is missing, unknown, expired or revoked."),
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
     (status = 503, body = ApiError, description = "The node cannot tell whether the credential is revoked. Ask again."),
 ))]
 async fn get_ledger(headers: HeaderMap, State(service): Node) -> Result<Json<LedgerReply>, ApiError> {
     service.authorize_reader(bearer_token(&headers), Scope::Pay)?;
-    Ok(Json(LedgerReply::new(service.ledger(), service.issuer())))
+    Ok(Json(LedgerReply::new(service.ledger(), service.assets(), service.max_version())))
 }
 
 /// Submit a payment, and wait for the verdict
@@ -200,13 +202,15 @@ async fn get_record(
     }))
 }
 
-/// Is this coin, with this owner and amount, unspent?
+/// Is this coin, with this owner, amount and asset, unspent?
 ///
-/// Unless both are stated, the node reads the coin's parent, which costs far more.
+/// Unless owner and amount are both stated, the node reads the coin's parent, which costs far more. If either is, a missing `asset`
+/// means the founding one.
 #[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(
     ("id" = text::CoinId, Path),
     ("owner" = Option<text::Id32>, Query, nullable = false),
     ("amount" = Option<text::Amount>, Query, nullable = false),
+    ("asset" = Option<text::Asset>, Query, nullable = false),
 ), responses(
     (status = 200, body = CoinReply, description = "`spent_or_missing` is final. The others hold only so far."),
     Failures,
@@ -215,18 +219,27 @@ async fn get_coin(
     Payer(caller): Payer,
     headers: HeaderMap,
     State(service): Node,
-    StatedCoin(id, owner, amount): StatedCoin,
+    StatedCoin(id, owner, amount, asset): StatedCoin,
 ) -> Result<Json<CoinReply>, ApiError> {
     let status = match owner.zip(amount) {
-        Some((owner, amount)) => service.ask_coin(caller, Input { coin: id, owner, amount }).await,
+        Some((owner, amount)) => {
+            service
+                .ask_coin(caller, Input { coin: id, owner, amount, asset: asset.unwrap_or_default() })
+                .await
+        }
         None => service.look_up_coin(bearer_token(&headers), id).await?,
     };
+    let asset = asset.or((owner.is_some() || amount.is_some()).then_some(Asset::FOUNDING));
     let is_misstated = |it: Output| {
-        owner.is_some_and(|owner| owner != it.owner) || amount.is_some_and(|amount| amount != it.amount)
+        owner.is_some_and(|owner| owner != it.owner)
+            || amount.is_some_and(|amount| amount != it.amount)
+            || asset.is_some_and(|asset| asset != it.asset)
     };
     Ok(Json(match status {
         CoinStatus::Unspent(output) if is_misstated(output) => CoinReply::SpentOrMissing { id },
-        CoinStatus::Unspent(output) => CoinReply::Unspent { id, owner: output.owner, amount: output.amount },
+        CoinStatus::Unspent(Output { owner, amount, asset }) => {
+            CoinReply::Unspent { id, owner, amount, asset }
+        }
         CoinStatus::SpentOrMissing => CoinReply::SpentOrMissing { id },
         CoinStatus::NotFound => CoinReply::NotFound { id },
         CoinStatus::MaybeLost { for_good } => CoinReply::MaybeLost { id, for_good },

@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use tollgate_payment::{
-    Amount, ClientResponse, CoinId, Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES,
-    PaymentId, PublicKey, Verdict,
+    Amount, Asset, AssetInfo, ClientResponse, CoinId, Expiry, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS,
+    MAX_REFERENCE_BYTES, PaymentId, PublicKey, Verdict,
 };
 use tollgate_proto::{MAX_BATCH_BYTES, MAX_BATCH_REQUESTS};
 use utoipa::ToSchema;
@@ -22,9 +22,13 @@ pub struct LedgerReply {
     /// The founding issuer, which never changes.
     #[schema(value_type = text::Id32)]
     issuer: PublicKey,
-    /// Who signs mints and redemptions now, as far as this node has heard.
+    /// Who signs mints of the founding asset now, as far as this node has heard.
     #[schema(value_type = text::Id32)]
     current_issuer: PublicKey,
+    /// The founding asset, and then those that are registered, as far as this node has heard.
+    assets: Vec<AssetReply>,
+    /// The latest version of payments that the cluster takes. Assets and transfer keys need 2.
+    max_version: u8,
     /// The node's clock, in Unix seconds. It helps to choose an expiry, and is no promise.
     #[schema(value_type = u64)]
     time: u32,
@@ -35,12 +39,35 @@ pub struct LedgerReply {
     max_batch_bytes: usize,
 }
 
+#[derive(Serialize, ToSchema)]
+#[schema(as = AssetInfo)]
+struct AssetReply {
+    #[schema(value_type = text::Asset)]
+    code: Asset,
+    /// Amounts count minor units. A major unit is ten to this power of them.
+    decimals: u8,
+    /// Who signs its mints now.
+    #[schema(value_type = text::Id32)]
+    issuer: PublicKey,
+    /// Who signs its redemptions now.
+    #[schema(value_type = text::Id32)]
+    redeemer: PublicKey,
+}
+
 impl LedgerReply {
-    pub fn new(Ledger { id, issuer }: Ledger, current_issuer: PublicKey) -> Self {
+    pub fn new(Ledger { id, issuer }: Ledger, assets: Vec<AssetInfo>, max_version: u8) -> Self {
+        let reply = |AssetInfo { asset, decimals, issuer, redeemer }| AssetReply {
+            code: asset,
+            decimals,
+            issuer,
+            redeemer,
+        };
         Self {
             id,
             issuer,
-            current_issuer,
+            current_issuer: assets[0].issuer,
+            assets: assets.into_iter().map(reply).collect(),
+            max_version,
             time: Expiry::at(SystemTime::now()).0,
             max_inputs: MAX_INPUTS,
             max_outputs: MAX_OUTPUTS,
@@ -133,8 +160,11 @@ pub enum CoinReply {
         owner: PublicKey,
         #[schema(value_type = text::Decimal)]
         amount: Amount,
+        #[serde(skip_serializing_if = "Asset::is_founding")]
+        #[schema(value_type = text::Asset, required = false)]
+        asset: Asset,
     },
-    /// It is spent, or there never was one with this owner and amount.
+    /// It is spent, or there never was one with this owner, amount and asset.
     SpentOrMissing {
         #[schema(value_type = text::CoinId)]
         id: CoinId,

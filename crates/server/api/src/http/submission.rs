@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 use tollgate_payment::{
-    Amount, CoinId, Draft, Expiry, Input, InvalidPayment, Output, PaymentKind, Placement, PublicKey,
-    RejectReason, Rejection, SignedPayment,
+    Amount, Asset, CoinId, Draft, Expiry, Input, InvalidPayment, Output, PaymentKind, Placement, PublicKey,
+    RejectReason, Rejection, SignedPayment, TransferKey,
 };
 use utoipa::ToSchema;
 use utoipa::openapi::schema::{AdditionalProperties, ObjectBuilder, OneOfBuilder, Schema};
@@ -48,6 +48,9 @@ pub struct Fields {
     outputs: Vec<OutputFields>,
     #[serde(default)]
     reference: Hex,
+    #[serde(default, deserialize_with = "present")]
+    #[schema(value_type = text::TransferKey)]
+    key: Option<TransferKey>,
     /// One from each distinct owner, in the order of their first inputs. Then the issuer's, unless it is a transfer.
     /// Send a payment that has proofs as `encoded`.
     signatures: Vec<Signature>,
@@ -62,6 +65,9 @@ struct InputFields {
     #[schema(value_type = text::Id32)]
     owner: PublicKey,
     amount: Decimal,
+    #[serde(default)]
+    #[schema(value_type = text::Asset)]
+    asset: Asset,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -71,6 +77,9 @@ struct OutputFields {
     #[schema(value_type = text::Id32)]
     owner: PublicKey,
     amount: Decimal,
+    #[serde(default)]
+    #[schema(value_type = text::Asset)]
+    asset: Asset,
 }
 
 impl Submission {
@@ -93,15 +102,16 @@ impl Fields {
                 Amount::new(1).expect("one is not zero")
             })
         };
-        let inputs = (0..=u16::MAX).zip(self.inputs).map(|(at, InputFields { coin, owner, amount })| Input {
-            coin,
-            owner,
-            amount: checked(amount, InvalidPayment::ZeroInput(at), "inputs", at),
-        });
+        let inputs =
+            (0..=u16::MAX).zip(self.inputs).map(|(at, InputFields { coin, owner, amount, asset })| Input {
+                asset,
+                coin,
+                owner,
+                amount: checked(amount, InvalidPayment::ZeroInput(at), "inputs", at),
+            });
         let inputs = inputs.collect();
-        let outputs = (0..=u16::MAX).zip(self.outputs).map(|(at, OutputFields { owner, amount })| Output {
-            owner,
-            amount: checked(amount, InvalidPayment::ZeroOutput(at), "outputs", at),
+        let outputs = (0..=u16::MAX).zip(self.outputs).map(|(at, OutputFields { owner, amount, asset })| {
+            Output { asset, owner, amount: checked(amount, InvalidPayment::ZeroOutput(at), "outputs", at) }
         });
         let outputs = outputs.collect();
         let malformed = || ApiError::from(Rejection { reason: RejectReason::Malformed, input: None });
@@ -113,6 +123,7 @@ impl Fields {
             inputs,
             outputs,
             reference: self.reference.0,
+            key: self.key,
         };
         let signatures: Vec<_> = self.signatures.into_iter().map(|signature| signature.0).collect();
         use InvalidPayment::{Overflow, Unbalanced, WeakOwner};
@@ -131,6 +142,13 @@ fn to_amount(amount: Decimal, if_zero: InvalidPayment) -> Result<Amount, ApiErro
 /// Takes only `"mint"`, where serde would also take `{"mint": null}`.
 fn from_name<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
     T::deserialize(serde::de::IntoDeserializer::into_deserializer(String::deserialize(deserializer)?))
+}
+
+/// Refuses `null`, as the schema does.
+fn present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 /// Also takes `300.0`, which JSON Schema counts as an integer.
@@ -191,9 +209,24 @@ mod tests {
     #[test]
     fn fields_and_encoded_bytes_are_the_same_payment() {
         let payment = read(transfer().to_string().as_bytes()).unwrap();
-        assert_eq!(payment.payment().input_sum(), u64::MAX);
+        assert_eq!(payment.payment().input_sum(Asset::FOUNDING), u64::MAX);
         let encoded = json!({ "encoded": hex::encode(payment.bytes()) });
         assert_eq!(read(encoded.to_string().as_bytes()).unwrap(), payment);
+    }
+
+    #[test]
+    fn fields_may_name_assets_and_a_key() {
+        let mut json = transfer();
+        json["fields"]["key"] = json!("07".repeat(16));
+        json["fields"]["inputs"][0]["asset"] = json!("EUR");
+        json["fields"]["outputs"][0]["asset"] = json!("EUR");
+        assert_eq!(json!(read(json.to_string().as_bytes()).unwrap_err())["code"], "unbalanced");
+        json["fields"]["outputs"][1]["asset"] = json!("EUR");
+        let payment = read(json.to_string().as_bytes()).unwrap().into_payment();
+        assert_eq!(
+            (payment.output_sum("EUR".parse().unwrap()), payment.key()),
+            (u64::MAX, TransferKey::new([7; 16]))
+        );
     }
 
     #[test]

@@ -30,6 +30,16 @@ pub struct CoinId(());
 )]
 pub struct Amount(());
 
+/// An asset's code. The founding asset's is empty, and may be left out.
+#[derive(ToSchema)]
+#[schema(value_type = String, pattern = "^([A-Z][A-Z0-9]{0,7})?$", example = "EUR")]
+pub struct Asset(());
+
+/// 16 bytes in hexadecimal, not all zero.
+#[derive(ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+pub struct TransferKey(());
+
 /// Bytes in hexadecimal.
 #[derive(Default, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The one payment of the ledger. It is not the shop's.
 fn payment() -> SignedPayment {
-    let mint = Draft::mint(0, vec![Output { owner: PAYEE, amount: Amount::new(5).unwrap() }]);
+    let mint = Draft::mint(0, vec![Output::new(PAYEE, Amount::new(5).unwrap())]);
     mint.expiring(Expiry(1)).seal().unwrap().with_signatures(&[[0; 64]]).unwrap()
 }
 
@@ -69,7 +69,7 @@ impl Service for OnePayment {
             ClientRequest::Submit(_) => ACCEPTED,
             ClientRequest::Status(_) => ClientResponse::Status(PaymentStatus::Accepted),
             ClientRequest::Coin(Input { owner, amount, .. }) => {
-                ClientResponse::Coin(CoinStatus::Unspent(Output { owner, amount }))
+                ClientResponse::Coin(CoinStatus::Unspent(Output::new(owner, amount)))
             }
         };
         replier.send(requests.into_iter().map(|(tag, request)| (tag, answer(request))).collect());

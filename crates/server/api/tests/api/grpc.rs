@@ -31,14 +31,7 @@ async fn a_parked_payment_does_not_hold_up_its_batch() {
         submission(10, 100),
         submission(11, 200),
         (12, ClientRequest::Status(ID)),
-        (
-            13,
-            ClientRequest::Coin(Input {
-                coin: ID.coin(7),
-                owner: LEDGER.issuer,
-                amount: Amount::new(5).unwrap(),
-            }),
-        ),
+        (13, ClientRequest::Coin(Input::new(ID.coin(7), LEDGER.issuer, Amount::new(5).unwrap()))),
     ];
     requests.send(batch.clone()).await.unwrap();
     drop(requests);

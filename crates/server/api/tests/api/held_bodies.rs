@@ -71,7 +71,7 @@ async fn acts_on_a_late_body(path: &str, body: Vec<u8>) -> bool {
 
 #[tokio::test]
 async fn a_token_that_lapses_before_the_end_of_a_body_does_nothing() {
-    let output = Output { owner: PublicKey([7; 32]), amount: Amount::new(5).unwrap() };
+    let output = Output::new(PublicKey([7; 32]), Amount::new(5).unwrap());
     let mint = Draft::mint(0, vec![output]).expiring(Expiry(1)).seal().unwrap();
     let signed = mint.with_signatures(&[[0; 64]]).unwrap().bytes().clone();
     let submission = serde_json::json!({ "encoded": hex::encode(&signed) });

@@ -3,7 +3,7 @@ use serde_json::json;
 use super::*;
 
 fn mint(nonce: u64) -> (PaymentId, Value) {
-    let output = Output { owner: LEDGER.issuer, amount: Amount::new(5).unwrap() };
+    let output = Output::new(LEDGER.issuer, Amount::new(5).unwrap());
     let signed = Draft::mint(nonce, vec![output]).seal().unwrap().with_signatures(&[[0; 64]]).unwrap();
     (signed.id(), json!({ "encoded": hex::encode(signed.bytes()) }))
 }
@@ -91,7 +91,7 @@ async fn every_look_up_passes_on_maybe_lost() {
 #[tokio::test]
 async fn amounts_are_strings() {
     let mut api = TestServer::open().await;
-    let coin = CoinStatus::Unspent(Output { owner: LEDGER.issuer, amount: Amount::new(u64::MAX).unwrap() });
+    let coin = CoinStatus::Unspent(Output::new(LEDGER.issuer, Amount::new(u64::MAX).unwrap()));
     let response = answered(
         &mut api,
         &format!("GET /v1/coins/{ID}:3?owner={}&amount={}", LEDGER.issuer, u64::MAX),

@@ -30,7 +30,7 @@ async fn duckdb_says_who_paid_whom_how_much() {
     let python = &*DUCKDB_PYTHON;
     let [issuer, alice, bob] = [1, 2, 3].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let ledger = Ledger { id: LEDGER, issuer: issuer.public() };
-    let to = |key: &SecretKey, amount| Output { owner: key.public(), amount: Amount::new(amount).unwrap() };
+    let to = |key: &SecretKey, amount| Output::new(key.public(), Amount::new(amount).unwrap());
     let mint = Draft::mint(0, vec![to(&alice, u64::MAX - 5), to(&alice, 5)]).seal().unwrap();
     let pay = Draft::repeatable_transfer(
         vec![mint.spend(0), mint.spend(1)],

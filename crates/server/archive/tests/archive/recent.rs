@@ -41,8 +41,9 @@ async fn spending(store: &Store, parents: &[u32]) -> Archive {
     let (mut end, owner, amount) =
         (archive.roots()[0], SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
     for (&parent, serial) in parents.iter().zip(1..) {
-        let input = Input { coin: CoinId { payment: id(parent, serial, EXPIRY), index: 0 }, owner, amount };
-        let payment = Draft::repeatable_transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+        let input = Input::new(CoinId { payment: id(parent, serial, EXPIRY), index: 0 }, owner, amount);
+        let payment =
+            Draft::repeatable_transfer(vec![input], vec![Output::new(owner, amount)]).seal().unwrap();
         let signed = payment.submission().clone();
         let record =
             Record::Payment(Accepted { id: id(0, serial, EXPIRY), serial, timestamp: serial, signed });

@@ -10,8 +10,7 @@ use serde_json::{Value, from_value, json};
 use tokio::sync::Semaphore;
 use tollgate_client::Endpoint;
 use tollgate_payment::{
-    Amount, ClientRequest, ClientResponse, CoinStatus, Input, Output, PaymentStatus, Rejection, Retry,
-    Verdict,
+    ClientRequest, ClientResponse, CoinStatus, Input, PaymentStatus, Rejection, Retry, Verdict,
 };
 
 /// Bounds the requests in flight, since each takes a connection and the process may be limited to 1,024 files.
@@ -51,8 +50,8 @@ impl Http {
                 self.client.post(format!("{url}/v1/payments")).json(&encoded(bytes))
             }
             ClientRequest::Status(payment) => self.client.get(format!("{url}/v1/payments/{payment}")),
-            ClientRequest::Coin(Input { coin, owner, amount }) => {
-                self.client.get(format!("{url}/v1/coins/{coin}?owner={owner}&amount={amount}"))
+            ClientRequest::Coin(Input { coin, owner, amount, asset }) => {
+                self.client.get(format!("{url}/v1/coins/{coin}?owner={owner}&amount={amount}&asset={asset}"))
             }
         };
         let Ok(http_response) = http_request.send().await else { return Ok(None) };
@@ -90,9 +89,7 @@ fn success(request: &ClientRequest<Bytes>, body: &Value) -> Result<ClientRespons
         }
         (ClientRequest::Coin(_), Some("not_found")) => ClientResponse::Coin(CoinStatus::NotFound),
         (ClientRequest::Coin(_), Some("unspent")) => {
-            let (owner, amount) =
-                (from_value(body["owner"].clone())?, from_value::<Amount>(body["amount"].clone())?);
-            ClientResponse::Coin(CoinStatus::Unspent(Output { owner, amount }))
+            ClientResponse::Coin(CoinStatus::Unspent(from_value(body.clone())?))
         }
         _ => bail!("it does not answer the request"),
     })

@@ -186,5 +186,5 @@ pub fn unseen_beside(mut input: Input) -> Input {
 }
 
 pub fn output(amount: u64) -> Output {
-    Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).expect("it is positive") }
+    Output::new(PublicKey([1; 32]), Amount::new(amount).expect("it is positive"))
 }

@@ -338,7 +338,7 @@ impl SimWorkload {
 
     fn share_out(&mut self, total: u64, count: usize) -> Vec<Output> {
         let shares = (0..count as u64).filter_map(|n| Amount::new((total + n) / count as u64));
-        shares.map(|amount| Output { owner: PublicKey([self.rng.bits() as u8; 32]), amount }).collect()
+        shares.map(|amount| Output::new(PublicKey([self.rng.bits() as u8; 32]), amount)).collect()
     }
 
     fn seal(&mut self, draft: Draft) -> Payment {

@@ -22,7 +22,7 @@ const SOON: Expiry = Expiry(100);
 const FIRST_SHARDS_TIME: Timestamp = Timestamp(1000);
 
 fn output(amount: usize) -> Vec<Output> {
-    vec![Output { owner: PublicKey([0; 32]), amount: Amount::new(amount as u64).unwrap() }]
+    vec![Output::new(PublicKey([0; 32]), Amount::new(amount as u64).unwrap())]
 }
 
 fn in_slot(slot: u16, draft: Draft) -> Payment {

@@ -70,7 +70,7 @@ async fn a_rotation_holds_for_imports_and_drills_and_after_going_back_in_time() 
     let next = going_back::found_the_next(&mut old, &format!("--retire --until {before}"));
     let new = start(next, &old.issuer, &old.alice).await;
     assert_eq!(new.audit().await.minted, 3);
-    let output = tollgate_payment::Output { owner: coin.owner, amount: coin.amount };
+    let output = tollgate_payment::Output::new(coin.owner, coin.amount);
     let expiry = new.via(0).expiry().await.unwrap();
     let [valid, stale] = [&new_issuer, &founder].map(|issuer| {
         let mint = Draft::mint(rand::random(), vec![output]).expiring(expiry).seal().unwrap();

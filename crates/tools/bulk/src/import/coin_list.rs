@@ -36,7 +36,7 @@ impl CoinList<'_> {
         let mut list = BufWriter::new(draft.file());
         writeln!(list, "{HEADER}")?;
         for row in rows.into_coins() {
-            let (Output { owner, amount }, coin) = row?;
+            let (Output { owner, amount, .. }, coin) = row?;
             writeln!(list, "{owner},{amount},{coin}")?;
         }
         { list }.flush()?;
@@ -65,5 +65,5 @@ impl CoinList<'_> {
 fn first_coin(list: &str) -> Option<(Output, CoinId)> {
     let [HEADER, row, ..] = Vec::from_iter(list.lines())[..] else { return None };
     let [owner, amount, coin] = Vec::from_iter(row.split(','))[..] else { return None };
-    Some((Output { owner: owner.parse().ok()?, amount: amount.parse().ok()? }, coin.parse().ok()?))
+    Some((Output::new(owner.parse().ok()?, amount.parse().ok()?), coin.parse().ok()?))
 }

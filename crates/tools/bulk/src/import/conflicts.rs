@@ -10,7 +10,7 @@ use crate::set_name::find_spelling;
 
 /// Fails if the set has a coin that the file lacks. `lines` gives the line of each row.
 pub(super) fn check_rows(rows: &ImportRows, lines: &[usize], format: AmountFormat) -> Result<()> {
-    let describe = |&Output { owner, amount }: &Output| {
+    let describe = |&Output { owner, amount, .. }: &Output| {
         let now = match rows.unminted_of(owner) {
             Some((position, new)) => format!("line {} says {}", lines[position], format.show(new.get())),
             None => "no row has it".into(),

@@ -190,7 +190,7 @@ impl Layout {
                 "{number:?} may be one number or several; quote it if it is one, or else give --expect-total"
             );
         }
-        Ok(Amount::new(amount).map(|amount| Output { owner, amount }))
+        Ok(Amount::new(amount).map(|amount| Output::new(owner, amount)))
     }
 
     /// Fails if the second column can be read too, and says something else.
@@ -252,8 +252,7 @@ mod tests {
     }
 
     fn five_and_seven() -> [Output; 2] {
-        ["5", "7"]
-            .map(|amount| Output { owner: "ab".repeat(32).parse().unwrap(), amount: amount.parse().unwrap() })
+        ["5", "7"].map(|amount| Output::new("ab".repeat(32).parse().unwrap(), amount.parse().unwrap()))
     }
 
     #[test]

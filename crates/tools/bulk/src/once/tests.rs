@@ -60,7 +60,7 @@ impl ModelRun<'_> {
 
     /// Imports so many of the rows, which are drawn and ordered at random.
     async fn import(mut self, count: usize) -> Result<HashSet<PaymentId>> {
-        let row = |row| Output { owner: PublicKey([1; 32]), amount: Amount::new(1 + row % 8).unwrap() };
+        let row = |row| Output::new(PublicKey([1; 32]), Amount::new(1 + row % 8).unwrap());
         let mut outputs = Vec::from_iter((0..ROWS).map(row));
         outputs.shuffle(&mut self.model.borrow_mut().random);
         outputs.truncate(count);
@@ -120,7 +120,7 @@ impl MintService for ModelRun<'_> {
 #[test]
 fn a_rows_mint_is_the_one_that_657d967a_made() {
     let owner = "e8842fbb1c1030862ebecc21d6fa2f52e3580ef3644b9de6df9a7d787f282f9c".parse().unwrap();
-    let rows = ImportRows::new("s1", [Output { owner, amount: Amount::new(9_013_365).unwrap() }]).unwrap();
+    let rows = ImportRows::new("s1", [Output::new(owner, Amount::new(9_013_365).unwrap())]).unwrap();
     let rung = Ladder::default().lowest_open_rung((0x6b40_b5f8 - 299) * MICROSECONDS).unwrap();
     let id = rows.rows[0].mint(rows.set, rung).unwrap().id();
     assert_eq!(id.to_string(), "54a1de5687ee51585db996bfdf3d68e8f894351eca69a455b712c2496b40b5f8");
@@ -158,7 +158,7 @@ async fn of_versions_that_overlap_and_are_killed_one_has_all_that_is_minted() {
         let (signed, accepted, streams, turns) = Default::default();
         let model = RefCell::new(Model { random, times: [30; 4], signed, accepted, streams, turns });
         let run = async |(steps, version): (u32, usize)| {
-            let row = |&amount| Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() };
+            let row = |&amount| Output::new(PublicKey([1; 32]), Amount::new(amount).unwrap());
             let mut rows = ImportRows::new("model", VERSIONS[version].iter().map(row)).unwrap();
             let approve = |rows: &ImportRows| rows.missing.is_empty().then_some(()).context("it lacks a row");
             let mut run = ModelRun { model: &model, steps, places: [(0, 0); 4] };

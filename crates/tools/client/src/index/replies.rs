@@ -126,7 +126,7 @@ pub(super) struct CoinPage {
 
 impl CoinPage {
     pub fn inputs(self, Address(owner): Address) -> Vec<Input> {
-        self.coins.iter().map(|it| Input { coin: it.coin, owner, amount: it.amount }).collect()
+        self.coins.iter().map(|it| Input::new(it.coin, owner, it.amount)).collect()
     }
 }
 

@@ -47,7 +47,7 @@ impl Books {
     }
 
     fn input(&self, coin: CoinId, owner: PublicKey) -> Option<Input> {
-        Some(Input { coin, owner, amount: self.unspent.get(&coin)?.amount })
+        Some(Input::new(coin, owner, self.unspent.get(&coin)?.amount))
     }
 
     /// Oldest first.

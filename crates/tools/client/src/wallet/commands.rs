@@ -266,7 +266,7 @@ impl Args {
             }
             WalletCommand::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.read()?, self.open().await?);
-                let output = Output { owner: to.map_or(wallet.owner(), |to| to.0), amount: *amount };
+                let output = Output::new(to.map_or(wallet.owner(), |to| to.0), *amount);
                 return paid(wallet.mint(issuer, output).await?, wallet);
             }
             WalletCommand::Redeem { amount, issuer } => {
@@ -283,7 +283,7 @@ impl Args {
             }
             WalletCommand::Pay { payee: Payee::Address(address), amount, reference } => {
                 let mut wallet = self.open().await?;
-                let payee = Output { owner: address.0, amount: amount.ok_or(WalletError::NoAmount)? };
+                let payee = Output::new(address.0, amount.ok_or(WalletError::NoAmount)?);
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
@@ -306,7 +306,7 @@ impl Args {
             WalletCommand::Lookup { id, owner, amount, .. } if id.contains(':') => {
                 let (client, coin) = (self.client()?, id.parse()?);
                 let state = match owner.zip(*amount) {
-                    Some((Address(owner), amount)) => client.coin(Input { coin, owner, amount }).await?,
+                    Some((Address(owner), amount)) => client.coin(Input::new(coin, owner, amount)).await?,
                     None => client.coin_by_id(coin).await?,
                 };
                 coin_report(coin, state)
@@ -383,7 +383,7 @@ fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
     WalletReport { text: lines.join("\n"), json }
 }
 
-pub(super) fn made(Input { coin, owner, amount }: &Input, wallet: &Wallet) -> String {
+pub(super) fn made(Input { coin, owner, amount, .. }: &Input, wallet: &Wallet) -> String {
     if *owner == wallet.owner() {
         format!("  {coin}  {amount}  (kept here)")
     } else {
@@ -416,7 +416,7 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
     );
     let inputs = Vec::from_iter(payment.inputs());
     let outputs = Vec::from_iter(payment.coins());
-    let line = |side, Input { coin, owner, amount }: &Input| {
+    let line = |side, Input { coin, owner, amount, .. }: &Input| {
         format!("  {side}  {coin}  {amount}  {}", Address(*owner))
     };
     let reference = show_reference(payment.reference());
@@ -439,7 +439,7 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
 
 fn coin_report(id: CoinId, state: CoinState) -> WalletReport {
     match state {
-        CoinState::Unspent(Output { owner, amount }) => WalletReport {
+        CoinState::Unspent(Output { owner, amount, .. }) => WalletReport {
             text: format!("unspent: {amount}, owned by {}", Address(owner)),
             json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
         },

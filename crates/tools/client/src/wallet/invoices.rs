@@ -35,7 +35,7 @@ impl Wallet {
             (Some(due), Some(given)) if due != given => return Err(WalletError::OtherAmount(due)),
             (due, given) => due.or(given).ok_or(WalletError::NoAmount)?,
         };
-        let payee = Output { owner: request.address().0, amount };
+        let payee = Output::new(request.address().0, amount);
         if request.amount().is_none() {
             return self.pay(&[payee], request.reference().as_bytes()).await;
         }
@@ -231,7 +231,7 @@ impl Wallet {
         let invoice_key = invoice.map(|invoice| self.key.for_invoice(invoice).public());
         let owners = [self.owner()].into_iter().chain(invoice_key);
         let (candidates, mut unspent) =
-            (Vec::from_iter(owners.map(|owner| Input { coin: id, owner, amount })), None);
+            (Vec::from_iter(owners.map(|owner| Input::new(id, owner, amount))), None);
         for &coin in &candidates {
             match self.client.coin(coin).await? {
                 CoinState::Unspent(_) => unspent = Some(coin),
@@ -254,7 +254,9 @@ impl Wallet {
         let is_real = |coin: &Input| made().any(|it| it == *coin) || self.was_offered(*coin);
         let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
         let paid = match &parent {
-            Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner),
+            Some(parent) if coin.owner == self.owner() => {
+                parent.paid_to(coin.owner, tollgate_payment::Asset::FOUNDING)
+            }
             _ => amount.get(),
         };
         let first_coin = made().find(|it| it.owner == self.owner()).map(|it| it.coin);

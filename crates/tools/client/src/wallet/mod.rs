@@ -300,7 +300,7 @@ impl Wallet {
             if self.move_to_main_key(&inputs, deadline).await? {
                 continue;
             }
-            let change = change.map(|amount| Output { owner: self.owner(), amount });
+            let change = change.map(|amount| Output::new(self.owner(), amount));
             let coins_before = self.holdings.coins.len();
             match self.send(draft(inputs, change), issuer.map(Cosigner::Issuer)).await {
                 // A coin proved to be gone, so others may be too. A rejection is final, so it is safe to choose again.

@@ -35,7 +35,7 @@ impl Wallet {
             let extent = self.catch_up_with_refunds(Some(timestamp_us), deadline).await?;
             let left = self.left_of(id, paid, deadline).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
-            let payee = Output { owner, amount: amount.ok_or(WalletError::RefundTooLarge { left })? };
+            let payee = Output::new(owner, amount.ok_or(WalletError::RefundTooLarge { left })?);
             refuse_if_covered(timestamp_us, extent)?;
             if extent.may_lost_payments_return() {
                 return Err(WalletError::JustRestored);

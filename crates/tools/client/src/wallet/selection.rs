@@ -57,10 +57,8 @@ mod tests {
     use super::*;
 
     fn choose_from(amounts: &[u64], needed: u128) -> Result<(Vec<u64>, u64), WalletError> {
-        let coin = |(index, &amount)| Input {
-            coin: PaymentId([0; 32]).coin(index),
-            owner: PublicKey([0; 32]),
-            amount: Amount::new(amount).unwrap(),
+        let coin = |(index, &amount)| {
+            Input::new(PaymentId([0; 32]).coin(index), PublicKey([0; 32]), Amount::new(amount).unwrap())
         };
         let (inputs, change) = choose(&Vec::from_iter((0..).zip(amounts).map(coin)), needed)?;
         Ok((inputs.iter().map(|input| input.amount.get()).collect(), change.map_or(0, Amount::get)))

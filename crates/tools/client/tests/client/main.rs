@@ -38,7 +38,7 @@ fn ledger() -> Ledger {
 }
 
 fn output(owner: PublicKey, amount: u64) -> Output {
-    Output { owner, amount: Amount::new(amount).unwrap() }
+    Output::new(owner, Amount::new(amount).unwrap())
 }
 
 fn mint(nonce: u64, outputs: Vec<Output>) -> SignedPayment {
@@ -98,8 +98,8 @@ impl StubLedger {
         }
     }
 
-    fn coin(&self, Input { coin, owner, amount }: Input) -> CoinStatus {
-        match self.unspent.get(&coin).filter(|it| **it == Output { owner, amount }) {
+    fn coin(&self, Input { coin, owner, amount, .. }: Input) -> CoinStatus {
+        match self.unspent.get(&coin).filter(|it| **it == Output::new(owner, amount)) {
             Some(output) => CoinStatus::Unspent(*output),
             None if self.accepted.contains(&coin.payment) => CoinStatus::SpentOrMissing,
             None if self.lost.contains(&coin.payment) => {

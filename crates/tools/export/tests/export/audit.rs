@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Lookup, Store};
 use tollgate_export::*;
 use tollgate_payment::{
-    Address, Appointment, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy, Proposal,
+    Address, Appointment, Asset, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy, Proposal,
     Rotation, SecretKey,
 };
 
@@ -38,7 +38,7 @@ async fn sound_ledger() -> (Model, Input) {
 }
 
 fn spend(coin: Input) -> Draft {
-    Draft::repeatable_transfer(vec![coin], vec![Output { owner: coin.owner, amount: coin.amount }])
+    Draft::repeatable_transfer(vec![coin], vec![Output::new(coin.owner, coin.amount)])
 }
 
 /// Both audits and the exporter must find it.
@@ -134,7 +134,9 @@ async fn a_transfer_that_makes_money_is_found() {
     let body = Draft::repeatable_transfer(vec![coin], vec![model.output(inputs + 1)]).encode().unwrap();
     model.now += SECOND;
     model.record(id, model.now, &[&body[..], &[0; 64]].concat());
-    let why = tollgate_payment::InvalidPayment::Unbalanced { inputs, outputs: inputs + 1 }.to_string();
+    let why =
+        tollgate_payment::InvalidPayment::Unbalanced { asset: Asset::FOUNDING, inputs, outputs: inputs + 1 }
+            .to_string();
     assert_all_find(model, Violation::Invalid { id, why }).await;
 }
 
@@ -188,7 +190,7 @@ async fn a_spend_before_its_policy_allows_is_found() {
     let (mut model, coin) = sound_ledger().await;
     let (key, from) = (model.owners[0].clone(), model.now / SECOND + 3);
     let policy: Policy = format!("all({}, after({from}))", Address(key.public())).parse().unwrap();
-    let parent = model.sign(&Draft::mint(0, vec![Output { owner: policy.owner(), amount: coin.amount }]));
+    let parent = model.sign(&Draft::mint(0, vec![Output::new(policy.owner(), coin.amount)]));
     let early = spend(parent.payment().spend(0)).seal().unwrap();
     model.accept(parent);
     model.accept(Proposal::new(model.ledger(), early.clone(), vec![policy]).sign(&key).finish().unwrap());
@@ -221,7 +223,7 @@ async fn an_export_with_the_right_sums_and_a_wrong_coin_is_found() {
     let mut models = Vec::new();
     for owner in 0..2 {
         let (mut model, coin) = sound_ledger().await;
-        let output = Output { owner: model.owners[owner].public(), amount: coin.amount };
+        let output = Output::new(model.owners[owner].public(), coin.amount);
         model.accept(model.sign(&Draft::repeatable_transfer(vec![coin], vec![output])));
         model.upload_all().await;
         model.exporter().await.export_now().await.unwrap();

@@ -94,7 +94,7 @@ impl Model {
 
     pub fn output(&mut self, amount: u64) -> Output {
         let owner = self.owners[self.random.random_range(0..self.owners.len())].public();
-        Output { owner, amount: Amount::new(amount).unwrap() }
+        Output::new(owner, Amount::new(amount).unwrap())
     }
 
     pub fn sign(&self, draft: &Draft) -> SignedPayment {

@@ -120,7 +120,7 @@ pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery
     let coins = if let Some(amount) = query.amount {
         enough(&mut snapshot, amount.get()).await.map_err(database_failed)?
     } else {
-        let last = pages.place().map(|(coin, amount)| Input { coin, owner: caller.owner, amount });
+        let last = pages.place().map(|(coin, amount)| Input::new(coin, caller.owner, amount));
         let coins = snapshot.coins_at(time_us, last, limit + 1).await.map_err(database_failed)?;
         let mut coins = coins.ok_or_else(|| {
             let why = "too many of the owner's coins have changed since the first page; start again without a cursor";

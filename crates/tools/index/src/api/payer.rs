@@ -31,7 +31,9 @@ pub(super) struct Payer {
     responses((status = 200, body = Payer, description = "If there is none, ask the customer for an address."), Failures))]
 pub(super) async fn get_payer(caller: Caller, Query(query): Query<PayerQuery>) -> Reply<Payer> {
     let payer = match caller.api.client.payment(query.payment).await.map_err(cluster_failed)? {
-        FoundPayment::Accepted { signed, .. } if signed.payment().paid_to(caller.owner) > 0 => {
+        FoundPayment::Accepted { signed, .. }
+            if signed.payment().paid_to(caller.owner, tollgate_payment::Asset::FOUNDING) > 0 =>
+        {
             signed.sole_payer()
         }
         _ => None,

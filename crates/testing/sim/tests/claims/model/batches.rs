@@ -147,7 +147,7 @@ impl BatchCase {
     fn hear_accepted(&self, state: &mut BatchState, place: Place) -> Option<()> {
         let (submission, member) = state.open.extract_if(.., |_, it| it.place == place).next()?;
         state.attempts.validators[submission] = ModelValidator::Answered(Verdict::Accepted);
-        let tag = |input: &Input| TAG_KEY.tag(&input.coin, &input.owner);
+        let tag = |input: &Input| TAG_KEY.tag(&input.coin, &input.owner, input.asset);
         for op in self.ops(submission, member) {
             if let Op::Offer(Write::Claim { input, .. }) = op {
                 state.settles.extend(self.attempts.coins.iter().position(|it| tag(&it.0) == tag(&input)));

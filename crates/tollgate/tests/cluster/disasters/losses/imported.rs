@@ -17,7 +17,7 @@ async fn import(cluster: &TestCluster, ladder: Ladder, amount: u64) -> Result<In
     };
     ladder.mint_once(&mut minter, &mut rows, approve).await?;
     let (output, coin) = rows.into_coins().next().unwrap()?;
-    Ok(Input { coin, owner: output.owner, amount: output.amount })
+    Ok(Input::new(coin, output.owner, output.amount))
 }
 
 /// Imports a row of 7000, whose shard then loses its uploads. Another shard archives the coin's spend.

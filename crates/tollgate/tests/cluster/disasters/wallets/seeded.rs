@@ -210,7 +210,7 @@ impl Run {
             Some((
                 str::from_utf8(it.reference()).ok()?.parse().ok()?,
                 it.id(),
-                it.paid_to(self.shop.public()),
+                it.paid_to(self.shop.public(), tollgate_payment::Asset::FOUNDING),
             ))
         })
     }
@@ -231,7 +231,7 @@ impl Run {
     fn refunded<'a>(&self, sale: PaymentId, payments: impl Iterator<Item = &'a Payment>) -> u64 {
         payments
             .filter(|it| it.reference() == refund_reference(sale).as_bytes())
-            .map(|it| it.paid_to(self.bob))
+            .map(|it| it.paid_to(self.bob, tollgate_payment::Asset::FOUNDING))
             .sum()
     }
 }

@@ -348,7 +348,7 @@ impl PaymentGenerator {
         };
         let payees: SmallVec<[(Owner, Amount); 6]> = (0..count).map(payee).collect();
 
-        let output = |&(owner, amount): &_| Output { owner: self.stock.public_key(owner), amount };
+        let output = |&(owner, amount): &_| Output::new(self.stock.public_key(owner), amount);
         let mut draft = Draft::repeatable_transfer(
             inputs.iter().map(|coin| self.stock.input(coin)).collect(),
             payees.iter().map(output).collect(),
