@@ -25,7 +25,8 @@ mod tuning;
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, write_time};
 pub use protocol::{
-    Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting, Write,
+    Grant, Obstacle, Op, QUIET_FORMAT, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting,
+    Write,
 };
 pub use requests::{RequestCopier, RequestView, RequestViews, RequestWriter, Requests};
 pub use sealer::{SealPart, SealTuning};

@@ -36,13 +36,14 @@ struct Gathering<T> {
     /// The coins granted so far. A grant may overtake its Offer, since the two take different routes.
     granted: SmallVec<[CoinId; 2]>,
     watermark: Timestamp,
+    is_quiet: bool,
     offer: OfferStage<T>,
 }
 
 enum OfferStage<T> {
     Absent,
     Waiting(Write, T),
-    /// The Commit has left. The entry stays, so that the validator is not asked to send it again.
+    /// The Commit has left. Unless it is quiet, the entry stays for its `CommitOffer`, so that the validator is not asked to send it again.
     Taken,
 }
 
@@ -60,14 +61,21 @@ impl<T> Offers<T> {
     }
 
     /// Keeps an offered Commit, or returns it if its grants are here already. A copy changes nothing.
-    pub fn offer(&mut self, now: Now, client: ClientId, commit: Write, context: T) -> Option<(Write, T)> {
+    pub fn offer(
+        &mut self,
+        now: Now,
+        client: ClientId,
+        commit: Write,
+        is_quiet: bool,
+        context: T,
+    ) -> Option<(Write, T)> {
         let Write::Commit { payment, ticket, claimed, .. } = &commit else {
             panic!("{commit:?} cannot be offered to a home")
         };
         assert!((1..=MAX_OFFERED_CLAIMS).contains(&claimed.len()), "an Offer claims a few inputs");
         self.update(now, client, key(*ticket, payment.id()), |gathering| {
             if matches!(gathering.offer, OfferStage::Absent) {
-                gathering.offer = OfferStage::Waiting(commit, context);
+                (gathering.offer, gathering.is_quiet) = (OfferStage::Waiting(commit, context), is_quiet);
             }
         })
     }
@@ -122,13 +130,17 @@ impl<T> Offers<T> {
         let gathering = self.attempts.get_or_insert_with(key, || {
             (self.bytes, self.earliest) = (self.bytes + OVERHEAD_BYTES, self.earliest.min(now));
             let (granted, watermark, offer) = (SmallVec::new(), Timestamp::ZERO, OfferStage::Absent);
-            Gathering { since: now, client, granted, watermark, offer }
+            Gathering { since: now, client, granted, watermark, is_quiet: false, offer }
         });
         self.bytes -= gathering.size_bytes();
         change(gathering);
         let watermark = if planted(Bug::IgnoreGrants) { Timestamp::ZERO } else { gathering.watermark };
         let commit = if gathering.is_granted() { gathering.take(watermark) } else { None };
-        self.bytes += gathering.size_bytes();
+        if commit.is_some() && gathering.is_quiet {
+            self.attempts.remove_if(&key, |_| true);
+        } else {
+            self.bytes += gathering.size_bytes();
+        }
         if self.bytes > self.max_bytes {
             self.evict();
         }
@@ -209,20 +221,29 @@ mod tests {
         let (mut offers, now, client) = (Offers::new(1 << 20), Now::ZERO, ClientId(1));
         let (commit, grants) = offered(1);
         assert!(grants.iter().all(|&grant| offers.grant(now, client, grant).is_none()));
-        let taken = offers.offer(now, client, commit.clone(), ());
+        let taken = offers.offer(now, client, commit.clone(), false, ());
         assert!(matches!(taken, Some((Write::Commit { after: Timestamp(7), .. }, ()))));
-        assert!(offers.offer(now, client, commit, ()).is_none());
+        assert!(offers.offer(now, client, commit, false, ()).is_none());
         assert!(matches!(offers.commit(grants[0].payment, grants[0].ticket, Timestamp(7)), Ok(None)));
         assert_eq!(offers.bytes(), 0);
+    }
+
+    #[test]
+    fn a_quiet_offer_leaves_nothing_behind() {
+        let (mut offers, now, client) = (Offers::new(1 << 20), Now::ZERO, ClientId(1));
+        let (commit, grants) = offered(1);
+        assert!(offers.offer(now, client, commit, true, ()).is_none());
+        assert_eq!(grants.map(|grant| offers.grant(now, client, grant).is_some()), [false, true]);
+        assert_eq!((offers.bytes(), offers.attempts.len()), (0, 0));
     }
 
     #[test]
     fn a_flood_of_offers_is_bounded_and_displaces_no_other_client() {
         let (mut offers, now, max_bytes) = (Offers::new(20_000), Now::ZERO, 20_000);
         let (commit, [first, second]) = offered(0);
-        offers.offer(now, ClientId(1), commit, ());
+        offers.offer(now, ClientId(1), commit, false, ());
         for time_us in 1..1000 {
-            offers.offer(now, ClientId(2), offered(time_us).0, ());
+            offers.offer(now, ClientId(2), offered(time_us).0, false, ());
             assert!(offers.bytes() <= max_bytes);
         }
         assert!(offers.grant(now, ClientId(1), first).is_none());

@@ -4,6 +4,7 @@
 //! moves. Each may be lost, copied, reordered or very late.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
@@ -98,7 +99,8 @@ pub enum Op {
     /// stands in its way.
     DryRun(Write),
     Read(Read),
-    /// A write of an offered ticket. A Claim is granted to the home as well as to the validator. A Commit waits at
+    /// A write of an offered ticket. A Claim is granted to the home, and to the validator too unless it is [quiet](Waiting::is_quiet).
+    /// A Commit waits at
     /// the home until it has a grant for each claimed input, and takes its `after` from them.
     Offer(Write),
     /// Sent to the home by the coin's shard. There is no reply.
@@ -277,7 +279,7 @@ pub struct ShardRequest {
 }
 
 /// What decides how long a write may wait for a coin or a parent, and who goes first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Waiting {
     /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
     pub empty_handed: bool,
@@ -289,11 +291,30 @@ pub struct Waiting {
     pub is_slowed: bool,
     /// The longest wait that still leaves the validator time to tell its client what the write waited for.
     pub limit_ms: u16,
+    /// The write is offered, and its validator expects to hear from the home alone. It is told of a grant only if that is
+    /// slow to be settled or is in another's way, so the home must not count on a `CommitOffer`.
+    pub is_quiet: bool,
+}
+
+/// The first format in which a write may be [quiet](Waiting::is_quiet).
+pub const QUIET_FORMAT: u16 = 27;
+
+/// The golden bytes of earlier formats are compared by this text, so it names a newer field only if that is set.
+impl fmt::Debug for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = f.debug_struct("Waiting");
+        fields.field("empty_handed", &self.empty_handed).field("seniority", &self.seniority);
+        fields.field("is_slowed", &self.is_slowed).field("limit_ms", &self.limit_ms);
+        if self.is_quiet {
+            fields.field("is_quiet", &true);
+        }
+        fields.finish()
+    }
 }
 
 impl Default for Waiting {
     fn default() -> Self {
-        Self { empty_handed: true, seniority: None, is_slowed: false, limit_ms: u16::MAX }
+        Self { empty_handed: true, seniority: None, is_slowed: false, limit_ms: u16::MAX, is_quiet: false }
     }
 }
 

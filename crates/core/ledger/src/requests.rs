@@ -21,6 +21,8 @@ const IS_SLOWED: u8 = 2;
 const IS_OFFERED: u8 = 4;
 /// Since format 27. The request is a Commit, and ends with its payment's checksum (4 bytes).
 const HAS_CHECKSUM: u8 = 8;
+/// Since format 27.
+const IS_QUIET: u8 = 16;
 
 /// A writer's memory has left the cache since its last use, so it is fetched this far ahead of the end.
 const WRITE_AHEAD_BYTES: usize = 512;
@@ -179,6 +181,7 @@ impl RequestWriter {
         header[16..18].copy_from_slice(&waiting.limit_ms.to_le_bytes());
         header[18] = flag(waiting.empty_handed, EMPTY_HANDED)
             | flag(waiting.is_slowed, IS_SLOWED)
+            | flag(waiting.is_quiet, IS_QUIET)
             | flag(checksum.is_some(), HAS_CHECKSUM)
             | flag(matches!(op, Op::Offer(_)), IS_OFFERED);
         header[19] = kind;
@@ -308,7 +311,8 @@ impl RequestView<'_> {
         let (call, client) = (header.number()?, ClientId(u32::from_le_bytes(header.take()?)));
         let (limit_ms, [flags, kind]) = (u16::from_le_bytes(header.take()?), header.take()?);
         let (empty_handed, is_slowed) = (flags & EMPTY_HANDED != 0, flags & IS_SLOWED != 0);
-        let mut waiting = Waiting { empty_handed, seniority: None, is_slowed, limit_ms };
+        let is_quiet = flags & IS_QUIET != 0;
+        let mut waiting = Waiting { empty_handed, seniority: None, is_slowed, limit_ms, is_quiet };
         let as_op = |write| if flags & IS_OFFERED != 0 { Op::Offer(write) } else { Op::Write(write) };
         let checksum = if flags & HAS_CHECKSUM != 0 { Some(body.last_checksum()?) } else { None };
         let op = match kind {
@@ -432,8 +436,9 @@ mod tests {
             Op::Read(Read::Status(payment)),
             Op::Read(Read::Coin(input)),
         ]);
-        let slowed = Waiting { empty_handed: false, seniority: None, is_slowed: true, limit_ms: 300 };
-        let waitings = [Waiting::default(), slowed, Waiting { seniority: Some(ticket), ..slowed }];
+        let slowed = Waiting { empty_handed: false, is_slowed: true, limit_ms: 300, ..Waiting::default() };
+        let quiet = Waiting { is_quiet: true, ..Waiting::default() };
+        let waitings = [Waiting::default(), slowed, quiet, Waiting { seniority: Some(ticket), ..slowed }];
         let request = |op: &Op, waiting| ShardRequest {
             call: u64::MAX - 1,
             client: ClientId(9),

@@ -209,6 +209,11 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().flat_map(|proposer| proposer.grants.drain(..))
     }
 
+    /// Tells validators of all the grants that only their homes have been sent, since some of those may not have arrived.
+    pub fn reveal_grants(&mut self) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.reveal_due(Now::MAX));
+    }
+
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again
     /// and again until they are. While it is `full`, the shard does not grow.
     pub fn tick(&mut self, now: Now, full: bool) -> Vec<StaleTicket> {

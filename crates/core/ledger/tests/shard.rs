@@ -12,6 +12,8 @@ mod copies;
 mod damage;
 #[path = "shard/full.rs"]
 mod full;
+#[path = "shard/quiet.rs"]
+mod quiet;
 #[path = "shard/quota.rs"]
 mod quota;
 #[path = "shard/revoked.rs"]

@@ -33,6 +33,8 @@ pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
 pub const FAVOURITE_PAUSE: Duration = Duration::from_millis(20);
 /// A home keeps an Offer for this long. A validator whose claims take longer sends the whole Commit again.
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
+/// A leader tells a validator of a quiet Claim's grant at its first tick this long after the Claim came, unless the claim is settled by then.
+pub const QUIET_FOR: Duration = Duration::from_millis(60);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
 /// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin. If the holder's dry run
@@ -137,6 +139,10 @@ const _: () = {
     assert!(ms(DOWN_AFTER) < ms(REQUEST_DEADLINE), "work for a dead shard must be refused before it expires");
     assert!(ms(LONGEST_WAIT_IN_LINE) < ms(REQUEST_DEADLINE), "a payment in line must be answered in time");
 
+    assert!(
+        ms(QUIET_FOR) + ms(RAFT_TICK) < ms(SUSPECT_AFTER),
+        "a leader that keeps a grant to itself must not seem silent"
+    );
     assert!(
         ms(GIVE_WAY_AFTER) < ms(RESOLVE_AWAITED_AFTER),
         "wait-die must end a deadlock before an abort does"

@@ -9,7 +9,7 @@
 //!
 //! A first attempt **offers** its Commit: it goes out with the Claims, and the home takes it up when the inputs' shards
 //! have granted them. That saves a hop. But an offered Commit may be accepted before the
-//! validator has heard a single grant.
+//! validator has heard a single grant. Normally it is, since the shards keep the grants of [quiet](tollgate_ledger::Waiting::is_quiet) Claims to themselves.
 //!
 //! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
 //! nothing. A payment that cannot be accepted thus finds out without keeping a coin from one that can. Until it
@@ -196,9 +196,15 @@ impl Attempt {
         self.payment.id()
     }
 
+    /// Whether the present ticket's Commit went out with its Claims.
+    pub(crate) fn is_offered(&self) -> bool {
+        self.is_offered
+    }
+
     /// Starts to fetch the payment into the cache, if settling its claims will read it.
     pub(crate) fn prefetch_payment(&self) {
-        if self.stage == AttemptStage::Committing && self.inputs.contains(&Hold::Granted) {
+        if self.is_offered || (self.stage == AttemptStage::Committing && self.inputs.contains(&Hold::Granted))
+        {
             tollgate_ledger::prefetch(&self.payment.submission()[..]);
         }
     }

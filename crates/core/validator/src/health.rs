@@ -8,12 +8,15 @@
 use std::time::Duration;
 
 use tollgate_payment::RetryReason;
-use tollgate_topology::timeouts::{DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, SUSPECT_AFTER, UNREACHABLE_AFTER};
+use tollgate_topology::timeouts::{
+    DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, QUIET_FOR, RAFT_TICK, SUSPECT_AFTER, UNREACHABLE_AFTER,
+};
 use tollgate_topology::{NodeId, Now};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 /// A period is slow if three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
+const _: () = assert!(QUIET_FOR.as_millis() + RAFT_TICK.as_millis() < STANDING_DELAY.as_millis());
 const PERIOD: Duration = Duration::from_millis(200);
 /// A count of replies keeps this share from one period to the next, and so spans about 600 ms. A congested shard may have that much
 /// work outstanding. It must be well over what a write takes with no queue, or the limit lowers the count, and the count the limit.
@@ -87,7 +90,7 @@ pub(crate) struct ShardHealth {
     reached: Now,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Period {
     began: Now,
     replies: usize,
@@ -106,6 +109,10 @@ impl Period {
         self.slow_writes += usize::from(write > Some(STANDING_DELAY));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.replies == 0
+    }
+
     /// A write that was sent at this time has been through the log.
     pub fn reach(&mut self, sent: Now) {
         self.reached = self.reached.max(sent);
@@ -121,6 +128,11 @@ impl ShardHealth {
     /// Records that the leader has been heard from, perhaps by way of the detour.
     pub fn heard(&mut self, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
+        self.count(replies);
+    }
+
+    /// Counts work that the shard has done, which does not show that it can be heard.
+    pub fn count(&mut self, replies: &Period) {
         self.reached = self.reached.max(replies.reached);
         self.period.replies += replies.replies;
         self.period.writes += replies.writes;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
+use smallvec::SmallVec;
 use tollgate_ledger::{Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, RetryReason,
@@ -31,9 +32,15 @@ pub(crate) struct Task {
     /// When the request came. A payment may have waited in line before its task `began`.
     pub arrived: Now,
     pub began: Now,
-    /// The number of the call that carries the task's Offer, if it made one.
-    pub offer: Option<u64>,
+    pub offered: OfferedCalls,
     pub work: TaskKind,
+}
+
+/// The numbers of the calls that carry a task's offered writes, if it made any.
+#[derive(Default)]
+pub(crate) struct OfferedCalls {
+    pub commit: Option<u64>,
+    pub quiet_claims: SmallVec<[u64; 4]>,
 }
 
 pub(crate) enum TaskKind {
@@ -68,7 +75,9 @@ pub(crate) struct TaskContext<'a> {
     pub deadline: Now,
     pub task: (usize, u64),
     pub client: ClientId,
-    pub offer: &'a mut Option<u64>,
+    pub offered: &'a mut OfferedCalls,
+    /// Whether writes that are offered now are [quiet](Waiting::is_quiet).
+    pub is_quiet: bool,
     pub shard_client: &'a mut ShardClient<CallOwner>,
     pub commit_order: &'a mut CommitOrder<Call<CallOwner>>,
     pub tickets: &'a mut TicketClock,
@@ -102,6 +111,13 @@ impl TaskKind {
     pub fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut TaskContext) -> bool {
         world.answer = Some(match (&mut *self, reply) {
             (Self::Submit(attempt), reply) => {
+                // A home may be too busy for an Offer that has no grant, but gives no other answer without them all.
+                if attempt.is_offered()
+                    && matches!(call, CallKind::Commit(_))
+                    && !matches!(reply, ShardReply::Busy(_))
+                {
+                    world.end_quiet_claims();
+                }
                 attempt.hear(call, reply, world);
                 return false;
             }
@@ -190,6 +206,13 @@ impl TaskContext<'_> {
         work
     }
 
+    fn end_quiet_claims(&mut self) {
+        self.offered
+            .quiet_claims
+            .drain(..)
+            .for_each(|call| self.shard_client.end_quiet_claim(self.now, call));
+    }
+
     fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>, is_slowed: bool) -> Waiting {
         // Such an attempt goes on after its deadline, and should keep the claims that it has until then.
         let extra = if is_slowed && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
@@ -199,6 +222,7 @@ impl TaskContext<'_> {
             seniority,
             is_slowed,
             limit_ms: limit.as_millis().try_into().unwrap_or(u16::MAX),
+            is_quiet: false,
         }
     }
 }
@@ -225,27 +249,29 @@ impl AttemptContext for TaskContext<'_> {
     fn emit(&mut self, effect: Effect) {
         match effect {
             Effect::Ask { call, op, empty_handed, seniority, is_slowed } => {
-                let waiting = self.waiting(empty_handed, seniority, is_slowed);
+                let is_quiet = self.is_quiet && matches!(op, Op::Offer(_));
+                let waiting = Waiting { is_quiet, ..self.waiting(empty_handed, seniority, is_slowed) };
                 let purpose = CallOwner { place: self.task.0, number: self.task.1, call };
                 let call = Call { purpose, client: self.client, waiting, op };
                 let mut send = |call: &_| _ = self.shard_client.ask(self.now, call);
                 match &call.op {
                     Op::Write(Write::Claim { payment, .. }) | Op::Offer(Write::Claim { payment, .. }) => {
                         self.commit_order.expect(*payment);
-                        send(&call);
+                        let number = self.shard_client.ask(self.now, &call);
+                        self.offered.quiet_claims.extend(is_quiet.then_some(number));
                     }
                     Op::Write(Write::Commit { payment, .. }) => {
                         self.commit_order.join(payment.id(), first_parent(payment), call, send);
                     }
                     Op::Offer(_) => {
                         let number = self.shard_client.ask(self.now, &call);
-                        assert_eq!(self.offer.replace(number), None, "a task offers once");
+                        assert_eq!(self.offered.commit.replace(number), None, "a task offers once");
                     }
                     _ => send(&call),
                 }
             }
             Effect::CommitOffer { payment, ticket, after } => {
-                let offer = self.offer.expect("the attempt made an Offer");
+                let offer = self.offered.commit.expect("the attempt made an Offer");
                 let waiting = self.waiting(false, None, false);
                 self.shard_client.commit_offer(
                     self.now,

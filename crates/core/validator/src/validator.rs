@@ -18,7 +18,7 @@ use crate::commit_order::CommitOrder;
 use crate::health::restraint;
 use crate::lines::{Arrival, Departure, Lines};
 use crate::shard_client::{Call, ShardClient, shrink_after_burst};
-use crate::task::{CallOwner, Task, TaskContext, TaskKind, is_wanted};
+use crate::task::{CallOwner, OfferedCalls, Task, TaskContext, TaskKind, is_wanted};
 use crate::tickets::TicketClock;
 use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
 
@@ -80,6 +80,7 @@ pub struct Validator {
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
     next_renewal: Now,
+    may_be_quiet: bool,
     archive_queries: ArchiveQueries,
     pub output: ValidatorOutput,
 }
@@ -109,9 +110,15 @@ impl Validator {
             commit_order: CommitOrder::new(),
             tickets,
             next_renewal: now,
+            may_be_quiet: false,
             archive_queries: ArchiveQueries::default(),
             output,
         }
+    }
+
+    /// Tells it whether every node knows [quiet](tollgate_ledger::Waiting::is_quiet) writes.
+    pub fn allow_quiet_writes(&mut self, is_allowed: bool) {
+        self.may_be_quiet = is_allowed;
     }
 
     /// Starts a request. Exactly one response with this tag follows, by its deadline.
@@ -213,9 +220,9 @@ impl Validator {
         });
     }
 
-    /// Sends the home a grant that one of this lane's shards has made. If it is lost, the payment takes a hop more.
-    pub fn send_grant(&mut self, client: ClientId, grant: Grant) {
-        self.shard_client.tell(client, Op::Grant(grant));
+    /// Sends the home a grant that one of this lane's shards has made. Returns false if the home has no known leader.
+    pub fn send_grant(&mut self, client: ClientId, grant: Grant) -> bool {
+        self.shard_client.try_to_tell(client, Op::Grant(grant))
     }
 
     /// `request` has the tag of the client's request, if there is one, and when that came.
@@ -231,13 +238,16 @@ impl Validator {
         let Self { shard_client, commit_order, tickets, output: ValidatorOutput { contested, .. }, .. } =
             self;
         let (task, deadline) = ((self.tasks.vacant_key(), self.started), now + self.tuning.deadline);
-        let mut offer = None;
+        // A limit on a shard follows its replies, so while there is one they must all come.
+        let is_quiet = self.may_be_quiet && !shard_client.limits_any();
+        let mut offered = OfferedCalls::default();
         let work = begin(&mut TaskContext {
             now,
             deadline,
             task,
             client,
-            offer: &mut offer,
+            offered: &mut offered,
+            is_quiet,
             shard_client,
             commit_order,
             tickets,
@@ -248,7 +258,7 @@ impl Validator {
         });
         let (tag, arrived) = request.map_or((None, now), |(tag, arrived)| (Some(tag), arrived));
         let place =
-            self.tasks.insert(Task { number: self.started, tag, client, arrived, began: now, offer, work });
+            self.tasks.insert(Task { number: self.started, tag, client, arrived, began: now, offered, work });
         self.slow_at.resize(self.slow_at.len().max(place + 1), Now::MAX);
         self.slow_at[place] = now + LONGEST_COMMIT_ORDER.min(self.tuning.deadline);
     }
@@ -263,6 +273,7 @@ impl Validator {
         for task in tasks() {
             if let TaskKind::Submit(attempt) = &task.work {
                 attempt.prefetch_payment();
+                self.shard_client.prefetch([].into_iter(), task.offered.quiet_claims.iter().copied());
             }
         }
     }
@@ -351,13 +362,14 @@ impl Validator {
             output: ValidatorOutput { contested, responses, shard_replies },
             ..
         } = self;
-        let Task { number, tag, client, began, offer, work, .. } = &mut self.tasks[place];
+        let Task { number, tag, client, began, offered, work, .. } = &mut self.tasks[place];
         let mut world = TaskContext {
             now,
             deadline: *began + self.tuning.deadline,
             task: (place, *number),
             client: *client,
-            offer,
+            offered,
+            is_quiet: false,
             shard_client,
             commit_order,
             tickets,

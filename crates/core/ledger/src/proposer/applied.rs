@@ -69,6 +69,7 @@ impl Proposer {
         };
         if let Step::Release(tag, ticket) = step {
             self.releasing.remove(&(tag, ticket));
+            claimed.into_iter().for_each(|(coin, _)| self.reveal(&coin));
         }
         let spent = if let Step::Commit(commit) = step { commit.inputs } else { &[] };
         let nobodys = spent.iter().filter(|&&tag| self.growth.is_nobodys(&state.makers, tag)).count();
@@ -113,6 +114,7 @@ impl Proposer {
                 }
                 self.growth.note_claimed(sender.client, &state.makers, claim.tag);
                 self.grant(&sender, claim, watermark);
+                return self.reply_to_claim(now, &sender, claim, watermark);
             }
             (Step::Commit(commit), ShardReply::Accepted) => {
                 self.growth.note_accepted(sender.client, commit, nobodys)

@@ -8,6 +8,7 @@ use tollgate_coins::{CoinTag, Fetches};
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::IdRange;
 
+use super::offered::Withheld;
 use crate::state::Claim;
 use crate::table::Table;
 use crate::{ShardState, Ticket};
@@ -25,6 +26,7 @@ struct BusyCoin {
     taker: Option<PaymentId>,
     /// The tickets of its queued Claims, in log order.
     claiming: SmallVec<[Ticket; 1]>,
+    withheld: Option<Withheld>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +47,13 @@ impl BusyCoins {
     pub fn of<H>(state: &ShardState<H>) -> Self {
         let mut coins = Table::default();
         for (tag, claim) in state.tagged_claims() {
-            let row = || BusyCoin { tag, hold: Hold::Claimed, taker: None, claiming: SmallVec::new() };
+            let row = || BusyCoin {
+                tag,
+                hold: Hold::Claimed,
+                taker: None,
+                claiming: SmallVec::new(),
+                withheld: None,
+            };
             coins.find_or_insert(claim.coin, row);
         }
         Self(coins)
@@ -105,7 +113,7 @@ impl BusyCoins {
     pub fn note_queued(&mut self, coin: CoinId, tag: CoinTag, taker: PaymentId, ticket: Option<Ticket>) {
         let new = || {
             let claiming = SmallVec::from_buf_and_len([ticket.unwrap_or_default()], ticket.is_some().into());
-            BusyCoin { tag, hold: Hold::Free, taker: Some(taker), claiming }
+            BusyCoin { tag, hold: Hold::Free, taker: Some(taker), claiming, withheld: None }
         };
         if let (row, false) = self.0.find_or_insert(coin, new) {
             row.taker = Some(taker);
@@ -116,11 +124,21 @@ impl BusyCoins {
         }
     }
 
-    /// Returns the tag to log, unless there is no claim or its Settle is queued already.
+    /// The place for the reply to the coin's Claim, if the coin is claimed and its Settle has not come.
+    #[inline]
+    pub fn withheld(&mut self, coin: &CoinId) -> Option<&mut Option<Withheld>> {
+        Some(&mut self.0.get_mut(coin).filter(|it| it.hold == Hold::Claimed)?.withheld)
+    }
+
+    pub fn all_withheld(&mut self) -> impl Iterator<Item = &mut Option<Withheld>> {
+        self.0.iter_mut().map(|(_, row)| &mut row.withheld)
+    }
+
+    /// Returns the tag to log, unless there is no claim or its Settle is queued already. Nobody needs to hear of the grant now.
     #[inline]
     pub fn begin_settling(&mut self, coin: &CoinId) -> Option<CoinTag> {
         let row = self.0.get_mut(coin).filter(|it| it.hold == Hold::Claimed)?;
-        row.hold = Hold::Settling;
+        (row.hold, row.withheld) = (Hold::Settling, None);
         Some(row.tag)
     }
 

@@ -39,7 +39,7 @@ pub(crate) use self::capacity::{Capacity, Ceiling};
 use self::contest::{Contests, SlowedTicket};
 use self::drain::Drain;
 pub use self::offered::OfferStats;
-use self::offered::Offerer;
+use self::offered::{Granters, Offerer};
 use self::pace::LogPace;
 pub use self::pace::write_time;
 use self::parking::{Awaited, Parked, Parking};
@@ -146,6 +146,9 @@ pub(crate) struct Proposer {
     pub grants: Vec<(ClientId, Grant)>,
     offers: Offers<Offerer>,
     pub offer_stats: OfferStats,
+    /// False only if no row of `busy` has a withheld reply.
+    may_have_withheld: bool,
+    granters: Granters,
     arrivals: Option<Box<Arrivals>>,
     queue: Queue,
     drain: Drain,
@@ -183,6 +186,8 @@ impl Proposer {
             spenders: Spenders::new(tuning.remembered_spenders),
             offers: Offers::new(tuning.max_parked_bytes / 4),
             offer_stats: OfferStats::default(),
+            may_have_withheld: false,
+            granters: Granters::default(),
             tuning,
             replies: Replies::new(),
             grants: Vec::new(),
@@ -234,11 +239,13 @@ impl Proposer {
                     now,
                     client,
                     commit.detached(),
+                    waiting.is_quiet,
                     Offerer { caller, client, waiting, arrived: now },
                 );
                 self.take_granted(now, state, granted);
             }
             Op::Grant(grant) => {
+                self.granters.note(from);
                 let granted = self.offers.grant(now, client, grant);
                 self.take_granted(now, state, granted);
             }
@@ -312,6 +319,10 @@ impl Proposer {
                 state.judge_step(step, |parent| self.expects(pending, parent))
             })
         });
+        if let Err(ShardReply::Refused { input, obstacle: Obstacle::Held { .. } }) = judged {
+            // The holder's validator may have given its ticket up, and can end the claim only when it knows of it.
+            self.reveal(&coin_at(&pending.write, input));
+        }
         let patience = self.patience(pending);
         let (awaited, wait, reply) = match self.judge_contest(state, pending, tags, judged) {
             Ok(()) if pending.is_dry_run => {
@@ -570,6 +581,7 @@ impl Proposer {
 
     /// Screens the parked requests again after a split, since some of them now belong to the new shard.
     pub fn note_split<H: History>(&mut self, state: &ShardState<H>) {
+        self.reveal_due(Now::MAX);
         self.busy.note_split(state.range());
         self.backlog.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
         if self
@@ -593,6 +605,8 @@ impl Proposer {
         self.pace.tick(now, self.queue.bytes() > 0);
         self.drain.tick(now, self.queue.bytes());
         self.contests.expire(now);
+        self.reveal_due(now);
+        self.granters.tick();
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
             match reply {
@@ -626,6 +640,7 @@ impl Proposer {
 
     /// Redirects every outstanding request to the next leader.
     pub fn close(mut self) -> Replies {
+        self.reveal_due(Now::MAX);
         if self.parking.bytes() > 0 {
             reached("proposer: parked requests sent on to the next leader");
         }
@@ -638,6 +653,7 @@ impl Proposer {
         let readers = readers.chain(self.reads_awaiting_time.into_iter().map(|(caller, _)| caller));
         let readers = readers.chain(self.cold_reads.into_callers());
         writers.chain(readers).for_each(|caller| caller.reply(&mut self.replies, ShardReply::Elsewhere));
+        self.granters.redirect(&mut self.replies);
         self.replies
     }
 

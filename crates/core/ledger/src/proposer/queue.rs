@@ -57,7 +57,7 @@ pub(super) struct Sender {
     pub client: ClientId,
     pub waiting: Waiting,
     pub is_offered: bool,
-    arrived: Now,
+    pub arrived: Now,
     /// Of a Claim's coin.
     owner: PublicKey,
     asset: Asset,

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use slab::Slab;
 use tollgate_ledger::{Op, ShardRequest, Waiting, Write, prefetch};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::timeouts::{RESEND_AFTER, SUSPECT_AFTER};
+use tollgate_topology::timeouts::{QUIET_FOR, RESEND_AFTER, SUSPECT_AFTER};
 use tollgate_topology::{GroupId, Now, Timestamp};
 
 use super::batches::{Batches, Destination, Spot};
@@ -49,6 +49,8 @@ pub(super) enum RequestKind {
     /// A read or a dry run, which does not go through the log.
     Unlogged,
     Write,
+    /// A Claim whose grant its leader keeps to itself for [a while](QUIET_FOR).
+    QuietClaim,
     /// An offered Commit. It is owed no reply until its claims are granted, so a slow input does not make the home look slow.
     Offer,
     /// They are granted, and its `CommitOffer` lies here.
@@ -96,13 +98,17 @@ impl<T> BatchedCall<T> {
         match self.kind {
             RequestKind::Offer => None,
             RequestKind::GrantedOffer(completion) => Some(batches.sent(completion)),
-            RequestKind::Unlogged | RequestKind::Write => Some(batches.sent(self.request)),
+            RequestKind::Unlogged | RequestKind::Write | RequestKind::QuietClaim => {
+                Some(batches.sent(self.request))
+            }
         }
     }
 }
 
 impl<T> SingleCall<T> {
-    pub fn new(sent: Now, sent_to: Option<Destination>, purpose: T, request: ShardRequest) -> Self {
+    pub fn new(sent: Now, sent_to: Option<Destination>, purpose: T, mut request: ShardRequest) -> Self {
+        // A copy is sent only after a fault.
+        request.waiting.is_quiet = false;
         Self {
             purpose,
             sent_to,
@@ -213,8 +219,12 @@ impl<T: Copy> Calls<T> {
     }
 
     /// The shard of each call in a batch that is owed a reply.
-    pub fn owed_in_batches(&self) -> impl Iterator<Item = GroupId> {
-        self.batched.iter().flatten().filter(|call| call.kind != RequestKind::Offer).map(|call| call.to.1)
+    pub fn owed_in_batches(&self, now: Now, batches: &Batches) -> impl Iterator<Item = GroupId> {
+        let is_owed = move |call: &&BatchedCall<T>| match call.kind {
+            RequestKind::QuietClaim => now >= batches.sent(call.request) + QUIET_FOR,
+            kind => kind != RequestKind::Offer,
+        };
+        self.batched.iter().flatten().filter(is_owed).map(|call| call.to.1)
     }
 
     /// The request of the oldest call that is still in its batch.

@@ -62,6 +62,8 @@ pub(crate) struct ShardClient<T> {
     limits: Vec<(IdRange, Limit)>,
     /// Statistics of the batch of replies that is being processed.
     replies: Period,
+    /// For each of the map's routes, the quiet Claims that their homes have answered for since the last tick.
+    quiet_claims: Vec<Period>,
     /// True if the map has changed in a way that may affect some outstanding call.
     news: bool,
     /// When a [very slow](VERY_SLOW_WRITE) write was last answered.
@@ -82,6 +84,7 @@ impl<T: Copy> ShardClient<T> {
         let mut batches = Batches::default();
         batches.follow(&map);
         Self {
+            quiet_claims: vec![Period::default(); map.routes().len()],
             map,
             calls: Calls::new(),
             batches,
@@ -176,7 +179,11 @@ impl<T: Copy> ShardClient<T> {
         let number = self.calls.next_number(now, op);
         if let Some((request, to)) = self.send(number, client, waiting, op) {
             self.batches.note_call(now);
-            let call = BatchedCall { number, purpose, request, to, kind: RequestKind::of(op) };
+            let kind = match RequestKind::of(op) {
+                RequestKind::Write if waiting.is_quiet => RequestKind::QuietClaim,
+                kind => kind,
+            };
+            let call = BatchedCall { number, purpose, request, to, kind };
             self.calls.add_batched(call);
         } else {
             self.probe(now, op.prefix());
@@ -187,7 +194,8 @@ impl<T: Copy> ShardClient<T> {
     }
 
     /// Turns an Offer whose claims are all granted into an ordinary Commit. The home normally has the payment and the
-    /// grants by now, so it is sent only a short request, and any later copy is the whole Commit.
+    /// grants by now, so it is sent only a short request, and any later copy is the whole Commit. One that has parked the
+    /// Commit needs nothing.
     pub fn commit_offer(
         &mut self,
         now: Now,
@@ -211,14 +219,43 @@ impl<T: Copy> ShardClient<T> {
         offer.note_granted(now, after, waiting);
         if now >= offer.sent + OFFER_LIFE && !offer.parked {
             self.resend(now, place);
-        } else if offer.sent_to.is_some() {
+        } else if offer.sent_to.is_some() && !offer.parked {
             self.send(call, client, &waiting, &op);
+        }
+    }
+
+    /// Ends a quiet Claim, if it is still open. The home has shown that it was granted, so no reply need come.
+    #[inline]
+    pub fn end_quiet_claim(&mut self, now: Now, call: u64) {
+        if let Some(BatchedCall { request, to: (_, group), .. }) = self.calls.take_batched(call) {
+            let (sent, period) =
+                (self.batches.sent(request), &mut self.quiet_claims[self.map.position(group.first())]);
+            period.count(Some(now - sent));
+            period.reach(sent);
+        } else if self.calls.purpose(call).is_some() {
+            self.calls.remove_single(call);
+        }
+    }
+
+    /// Otherwise a shard would be judged by its slowest Claims alone.
+    fn count_quiet_claims(&mut self, now: Now) {
+        for (route, period) in self.map.routes().iter().zip(&mut self.quiet_claims) {
+            if !period.is_empty() {
+                self.quick.extend((period.was_quick(now) == Some(true)).then_some(route.group));
+                self.healths.entry(route.group).or_default().count(&std::mem::take(period));
+            }
         }
     }
 
     #[inline]
     pub fn tell(&mut self, client: ClientId, op: Op) {
-        self.send(0, client, &Waiting::default(), &op);
+        self.try_to_tell(client, op);
+    }
+
+    /// Returns false if the request is dropped, since its shard has no known leader.
+    #[inline]
+    pub fn try_to_tell(&mut self, client: ClientId, op: Op) -> bool {
+        self.send(0, client, &Waiting::default(), &op).is_some()
     }
 
     fn resend(&mut self, now: Now, place: usize) {
@@ -360,6 +397,9 @@ impl<T: Copy> ShardClient<T> {
 
     fn follow_new_route(&mut self, group: GroupId) {
         self.batches.follow(&self.map);
+        if self.quiet_claims.len() != self.map.routes().len() {
+            self.quiet_claims = vec![Period::default(); self.map.routes().len()];
+        }
         self.news = true;
         if let Some(health) = self.healths.get_mut(&group) {
             health.follow_new_route();
@@ -425,12 +465,15 @@ impl<T: Copy> ShardClient<T> {
         if !has_news && !ticked {
             return;
         }
+        if ticked {
+            self.count_quiet_claims(now);
+        }
         if let Some(time) = if has_news { Some(Now::MAX) } else { now.checked_sub(BATCH_LIFE) } {
             self.calls.single_out_sent_by(time, &self.batches);
         }
         let (mut due, mut parked, mut latest_losses) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut owed = vec![None; self.map.routes().len()];
-        for group in self.calls.owed_in_batches() {
+        for group in self.calls.owed_in_batches(now, &self.batches) {
             *owed[self.map.position(group.first())].get_or_insert(0) += 1;
         }
         for (place, call) in &self.calls.singles {

@@ -26,7 +26,7 @@ impl<T: Copy> ShardClient<T> {
             }
         }
         if !tails.is_empty() {
-            self.calls.owed_in_batches().for_each(|group| _ = tails.remove(&group));
+            self.calls.owed_in_batches(now, &self.batches).for_each(|group| _ = tails.remove(&group));
         }
         for (group, (latest, write)) in tails {
             let Some((.., place)) = write else { continue };

@@ -430,3 +430,41 @@ fn calls_are_told_apart_though_more_are_open_than_the_counter_has_values() {
         assert_eq!(replies, [Some(()), None]);
     }
 }
+
+/// Runs for two seconds in which homes answer for ten quiet Claims a tick, and the shard itself says nothing. Each tick's
+/// first Claim is slow instead, and is answered by the shard if it `is_heard`.
+fn after_quiet_claims(is_heard: bool) -> Result<(), RetryReason> {
+    const TICK: Duration = Duration::from_millis(50);
+    let ((mut shard_client, group), mut slow) = (to_one_shard(), std::collections::VecDeque::new());
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let input = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
+    let op = Op::Offer(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
+    let claim = Call { waiting: Waiting { is_quiet: true, ..Waiting::default() }, ..call(op) };
+    for now in (1..50).map(|tick| tick * TICK) {
+        slow.push_back(shard_client.ask(now, &claim));
+        for _ in 0..10 {
+            let call = shard_client.ask(now, &claim);
+            shard_client.end_quiet_claim(now, call);
+            assert_eq!(shard_client.purpose(call), None);
+        }
+        dispatch(&mut shard_client);
+        if is_heard && slow.len() > 4 {
+            let grant = ShardReply::Claimed { watermark: Timestamp::ZERO };
+            shard_client.take_reply(now, slow.pop_front().unwrap(), &grant);
+            shard_client.heard(now, group);
+        }
+        shard_client.review(now, true, |()| true);
+    }
+    if shard_client.limits_any() { Err(shard_client.limits[0].1.reason) } else { Ok(()) }
+}
+
+#[test]
+fn a_shard_is_not_judged_by_the_few_quiet_claims_that_it_answers() {
+    assert_eq!(after_quiet_claims(true), Ok(()));
+}
+
+/// Its replies may be cut off, and then a detour must be found.
+#[test]
+fn quiet_claims_do_not_hide_a_shards_silence() {
+    assert_eq!(after_quiet_claims(false), Err(RetryReason::NoMajority));
+}

@@ -57,6 +57,35 @@ pub fn lost_offers(script: &mut AttackScript) {
     );
 }
 
+/// On a sound network a validator hears only from the home, and sends it nothing but the Offer.
+pub fn quiet_offers(script: &mut AttackScript) {
+    script.world.clients.paused = true;
+    script.world.mix.conditions = NetworkConditions::steady();
+    let (near, far) = (mint(script, true), mint(script, false));
+    let ([home, validator, _], (_, input)) = (script.members(), other_shard(script));
+    script.wait(MOMENT);
+    let way = Cut { from: vec![validator, input], to: vec![validator, home, input], only: None };
+    script.world.tap = Some(Tap { way, copies: Vec::new() });
+    for payment in (0..INPUTS).map(|index| merge(vec![near.spend(index), far.spend(index)])) {
+        script.ask(validator, ClientRequest::Submit(payment.clone()));
+        script.expect_within(MOMENT, "the answer", |script| script.world.clients.calls.is_empty());
+        assert!(script.is_accepted(payment.id()));
+    }
+    script.wait(10 * MOMENT);
+    assert_eq!(script.world.no_claims(), Ok(()));
+    let mut ops = Vec::new();
+    for packet in script.untap() {
+        match packet.message {
+            LaneMessage::Requests { requests, .. } => ops.extend(requests.iter().map(|it| it.op)),
+            LaneMessage::Replies { replies, .. } => panic!("an input's shard said {replies:?}"),
+            _ => {}
+        }
+    }
+    let is_needed = |op: &Op| matches!(op, Op::Offer(_) | Op::Grant(_) | Op::Write(Write::Settle { .. }));
+    assert_eq!(ops.iter().find(|op| !is_needed(op)), None);
+    assert_eq!(ops.len(), 4 * usize::from(INPUTS), "an Offer, a Claim, a grant and a Settle for each");
+}
+
 /// A leader proposes an offered Claim, and is lost before any follower has the entry.
 pub fn lost_claim(script: &mut AttackScript) {
     let payment = merge(vec![mint(script, true).spend(0), mint(script, false).spend(0)]);

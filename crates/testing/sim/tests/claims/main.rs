@@ -81,8 +81,20 @@ fn case(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) -> 
     }
 
     let has_expiry = submissions[0].0.expiry() == SOON;
-    let (reverts, batched, sent_ticket) = (false, 0, std::convert::identity);
-    ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers, reverts, batched, sent_ticket }
+    let (reverts, is_quiet, flips, batched, sent_ticket) = (false, false, None, 0, std::convert::identity);
+    ModelCase {
+        shards,
+        coins,
+        submissions,
+        spare_tickets,
+        has_expiry,
+        offers,
+        reverts,
+        is_quiet,
+        flips,
+        batched,
+        sent_ticket,
+    }
 }
 
 fn search(case: ModelCase) {

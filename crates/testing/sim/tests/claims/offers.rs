@@ -1,5 +1,8 @@
 //! The cases in which first attempts offer their Commits, and the shortcuts that they must catch.
 
+use stateright::{Checker, HasDiscoveries, Model};
+use tollgate_payment::Payment;
+
 use crate::{A, B, ELSEWHERE, SOON, case, explore, model::ModelCase, pay, pay_by, search};
 
 #[test]
@@ -39,6 +42,24 @@ fn a_validator_goes_back_with_its_memory() {
         let submissions = vec![(pay(&[A, B], ELSEWHERE), false), (pay(&[B], B), false)];
         search(ModelCase { reverts: true, ..case(submissions, 0, offers) });
     }
+}
+
+#[test]
+fn a_validator_that_hears_no_grant_still_ends_its_claims() {
+    let submissions = vec![(pay(&[A, B], B), false), (pay(&[B], A), false)];
+    search(ModelCase { is_quiet: true, ..case(submissions, 0, true) });
+}
+
+/// Otherwise every replica would pay somebody else.
+#[test]
+fn a_leader_tests_a_payment_whose_bit_may_have_flipped() {
+    let with = |test: fn(&Payment) -> bool| {
+        let submissions = vec![(pay(&[A], ELSEWHERE), false), (pay(&[A], A), false)];
+        ModelCase { flips: Some(test), ..case(submissions, 0, true) }
+    };
+    let trusting = with(|_| true).checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    trusting.assert_any_discovery("outputs are as they were signed");
+    search(with(|payment| payment.is_intact()));
 }
 
 /// Runs a case in a new process with each bug planted, and expects it to fail. Run this through `plant-bugs.sh`.

@@ -3,7 +3,8 @@
 //! A shard takes a request in one step, as its log makes it. A request once sent may arrive at any later
 //! time, any number of times, or never, so a validator's crash or pause needs no step of its own. A reply
 //! is heard at once or lost, since to hear it late is only to send the next request late. Grants are the exception:
-//! one may be overtaken by the home's answer to an Offer, or arrive when its ticket has been given up.
+//! one may be overtaken by the home's answer to an Offer, or arrive when its ticket has been given up. That covers a quiet Claim,
+//! whose reply is withheld for any time or for good.
 //!
 //! The memory of a home's leader needs no state either. After any eviction, split or election it holds some of the
 //! Offers and grants that were sent, so the home may act on those at any time.
@@ -40,6 +41,10 @@ pub struct ModelCase {
     pub offers: bool,
     /// Whether the first validator may once go back in time with its memory.
     pub reverts: bool,
+    /// Whether the validator hears no grant at all, and no shard resolves a claim. Quiet Claims must need neither.
+    pub is_quiet: bool,
+    /// If a bit of a Commit may flip in its validator, the leader's test of a payment.
+    pub flips: Option<fn(&Payment) -> bool>,
     /// How many of the first submissions begin in a [batch](batches), and not with an attempt.
     pub batched: usize,
     /// What the shards see of a ticket. Only the shortcuts of batches change it.
@@ -78,6 +83,8 @@ pub enum Action {
     /// A request arrives, and its validator hears no reply.
     Arrive(Op),
     Reply(usize, CallKind, Op),
+    /// A request arrives with another owner for its payment's output, and with the checksum that was made before.
+    ArriveDamaged(Op),
     /// The validator hears a reply that was given earlier, or that changes nothing at the shard.
     Hear(usize, CallKind, ShardReply),
     /// A leader proposes an offered Claim, and its entry is then lost.
@@ -145,6 +152,13 @@ fn decode(bytes: &[u8]) -> Op {
     borsh::from_slice(bytes).unwrap()
 }
 
+fn with_another_payee(payment: &Payment) -> Payment {
+    let mut bytes = payment.submission().to_vec();
+    let owner = payment.outputs_in_place().next().unwrap().owner().as_ptr().addr();
+    bytes[owner - payment.submission().as_ptr().addr()] ^= 1;
+    Payment::of_parts(payment.id(), bytes.into()).with_checksum(Some(payment.compute_checksum()))
+}
+
 impl ModelState {
     fn shard(&self, prefix: u32) -> usize {
         self.shards.iter().position(|shard| shard.range.contains_prefix(prefix)).unwrap()
@@ -170,7 +184,7 @@ impl ModelState {
     /// The Commit that the home makes of an Offer, if it is given every grant so far, each of them twice.
     fn gather(&self, offered: &Write) -> Option<Write> {
         let (mut offers, now, client) = (Offers::new(usize::MAX), Now::ZERO, ClientId(0));
-        assert!(offers.offer(now, client, offered.clone(), ()).is_none());
+        assert!(offers.offer(now, client, offered.clone(), true, ()).is_none());
         let mut grants = self.grants.iter().flat_map(|&grant| [grant; 2]);
         grants.find_map(|grant| offers.grant(now, client, grant)).map(|(commit, ())| commit)
     }
@@ -414,7 +428,18 @@ impl Model for ModelCase {
             {
                 actions.push(Action::RaiseFloor(payment.id(), ticket));
             }
+            if let (Op::Write(Write::Commit { .. }) | Op::Offer(Write::Commit { .. }), Some(_)) =
+                (&op, self.flips)
+            {
+                actions.push(Action::ArriveDamaged(op.clone()));
+            }
             actions.push(Action::Arrive(op));
+        }
+        if self.is_quiet {
+            actions.retain(|action| {
+                use {Action::*, CallKind::Claim};
+                !matches!(action, Reply(_, Claim { .. }, _) | Hear(_, Claim { .. }, _) | Resolve(..))
+            });
         }
         actions.extend((0..state.shards.len()).filter(|_| self.has_expiry).map(Action::PassExpiry));
         let is_finished = |shard: &Arc<ModelShard>| shard.finished_below() > self.submissions[0].0.expiry();
@@ -431,6 +456,15 @@ impl Model for ModelCase {
         let mut state = before.clone();
         match action {
             Action::Arrive(op) => _ = state.perform(&op),
+            Action::ArriveDamaged(mut op) => {
+                let (Op::Write(Write::Commit { payment, .. }) | Op::Offer(Write::Commit { payment, .. })) =
+                    &mut op
+                else {
+                    unreachable!("only a Commit is damaged")
+                };
+                *payment = with_another_payee(payment);
+                self.flips?(payment).then(|| state.perform(&op));
+            }
             Action::Reply(validator, call, op) => {
                 let reply = state.perform(&op)?;
                 self.hear(&mut state, validator, call, reply);
@@ -497,6 +531,26 @@ impl Model for ModelCase {
                 matches!(state.validators[0], ModelValidator::Answered(Verdict::Rejected(_)))
             }),
         ];
+        if self.is_quiet {
+            properties.push(Property::sometimes(
+                "the first is answered and settled",
+                |_, state: &ModelState| {
+                    state.validators[0] == ModelValidator::Answered(Verdict::Accepted)
+                        && state.shards.iter().all(|shard| shard.state().claim_count() == 0)
+                },
+            ));
+        }
+        if self.flips.is_some() {
+            properties.push(Property::always(
+                "outputs are as they were signed",
+                |case: &Self, state: &ModelState| {
+                    let is_paid = |it: &&Payment| {
+                        matches!(state.read(Read::Coin(it.spend(0))), ShardReply::Present { .. })
+                    };
+                    case.accepted(state).iter().all(is_paid)
+                },
+            ));
+        }
         if self.has_expiry {
             properties.extend([
                 Property::always("`expired` is final", |case: &Self, state: &ModelState| {
