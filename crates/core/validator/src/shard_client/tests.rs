@@ -436,7 +436,7 @@ fn calls_are_told_apart_though_more_are_open_than_the_counter_has_values() {
 fn after_quiet_claims(is_heard: bool) -> Result<(), RetryReason> {
     const TICK: Duration = Duration::from_millis(50);
     let ((mut shard_client, group), mut slow) = (to_one_shard(), std::collections::VecDeque::new());
-    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let output = Output::new(PublicKey([1; 32]), Amount::new(1).unwrap());
     let input = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
     let op = Op::Offer(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
     let claim = Call { waiting: Waiting { is_quiet: true, ..Waiting::default() }, ..call(op) };
