@@ -88,7 +88,7 @@ The log's thread now wakes once for a turn's jobs (4d2d891e). Its hold had hardl
 - **Applying followers' entries after the packets have gone.** About 50 payments an entry take 0.2 ms, and it would add a state to every replica.
 - **No wake-up for a leader's own sync.** It is about one wake-up in 25, and traces would show the sync as longer than it was.
 - **Thin LTO for ordinary builds.** CI has three minutes to spare, and links dozens of programs. We did not time it. Releases have fat LTO, and the allocator was already mimalloc.
-- **Several marks of a group under way at once.** An entry waits for the mark before it, which may be much of those 19 ms. It changes a rule of safety, so it needs the model first.
+- **Several marks of a group under way at once.** An entry waits for the mark before it, which may be much of those 19 ms. It changes a rule of safety, so it needs the model first. It was [built later](overlapping-marks.md).
 
 ## In detail: threads
 

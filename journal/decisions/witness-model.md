@@ -148,7 +148,7 @@ Three tests of claims-on-a-slow-archive have slow machines too, and witnesses do
 
 ## In detail: the leader's rules
 
-A leader has one mark under way at a time. At the end of each turn, a lane sends its groups' marks to each witness in one request. The rules are in [`marker.rs`](../../crates/core/multiraft/src/witnessing/marker.rs).
+A leader has one number under way at a time, though [marks may overlap](overlapping-marks.md) under it. At the end of each turn, a lane sends its groups' marks to each witness in one request. The rules are in [`marker.rs`](../../crates/core/multiraft/src/witnessing/marker.rs).
 
 1. A witness's mark **counts** if it is the leader's own or of a lower term, and if the leader's log contains it or the leader has read a higher rank.
    A leader steps down if other marks keep it from a quorum.

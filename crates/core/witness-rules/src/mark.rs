@@ -58,6 +58,12 @@ impl Mark {
         (self.roster.number, self.rank)
     }
 
+    /// Whether it has the same number and sender, and goes further. Only a hash can show that both are of one log.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        (self.number(), self.leader, self.rank) == (earlier.number(), earlier.leader, earlier.rank)
+            && self.position.index > earlier.position.index
+    }
+
     pub fn number(&self) -> MarkNumber {
         MarkNumber { roster: self.roster.number, count: self.count }
     }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::GroupId;
 
 use crate::receipts::{Answered, Receipt};
-use crate::{Mark, MarkReply, MarkRequest, Standing, WitnessStart};
+use crate::{Mark, MarkReply, MarkRequest, Overlap, Standing, WitnessStart};
 
 /// What a witness stores. Records may be replayed in any order, and more than once.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +38,8 @@ pub struct Witness {
     standing: Standing,
     answered: Answered,
     marks: BTreeMap<GroupId, Mark>,
+    /// The groups whose mark is [open](Overlap).
+    open: BTreeSet<GroupId>,
     restores: BTreeSet<BTreeSet<String>>,
     revoked: BTreeSet<String>,
     last_rotation: u32,
@@ -53,6 +56,7 @@ impl Witness {
             standing: Standing::Unchecked,
             answered,
             marks,
+            open: BTreeSet::new(),
             restores,
             revoked,
             last_rotation,
@@ -79,9 +83,8 @@ impl Witness {
     pub fn answer(&mut self, MarkRequest { asker, number, mut slots }: MarkRequest) -> MarkReply {
         self.answered.note(asker, number);
         for slot in &mut slots {
-            if let Some(mark) = slot.mark.take().filter(|_| self.standing != Standing::Retired) {
-                self.take(Record::Mark(slot.group, mark));
-            }
+            let offer = slot.mark.take().filter(|_| self.standing != Standing::Retired);
+            self.consider(slot.group, offer, std::mem::take(&mut slot.overlap));
             slot.mark = self.marks.get(&slot.group).cloned();
         }
         MarkReply {
@@ -165,9 +168,29 @@ impl Witness {
         self.standing
     }
 
+    fn consider(&mut self, group: GroupId, offer: Option<Mark>, Overlap { extends, is_open }: Overlap) {
+        let is_taken = |mark: &Mark| {
+            self.marks.get(&group).is_none_or(|held| {
+                held.number() < mark.number()
+                    || (mark.continues(held)
+                        && (extends == Some(held.hash) || planted(Bug::ExtendWithoutHash))
+                        && (self.open.contains(&group) || planted(Bug::ExtendClosedMark)))
+            })
+        };
+        if let Some(mark) = offer.filter(is_taken) {
+            self.take(Record::Mark(group, mark));
+            self.open.extend(is_open.then_some(group));
+        }
+        if !is_open {
+            self.open.remove(&group);
+        }
+    }
+
+    /// The marks that one witness has stored under one number are all of one log.
     fn take(&mut self, record: Record) {
+        let is_later = |mark: &Mark, held: &Mark| held.number() < mark.number() || mark.continues(held);
         match &record {
-            Record::Mark(group, mark) if self.marks.get(group).map(Mark::number) < Some(mark.number()) => {
+            Record::Mark(group, mark) if self.marks.get(group).is_none_or(|held| is_later(mark, held)) => {
                 self.marks.insert(*group, mark.clone());
             }
             Record::Retired if self.standing != Standing::Retired => self.standing = Standing::Retired,

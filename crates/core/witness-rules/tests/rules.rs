@@ -28,8 +28,12 @@ fn mark(number: u64, count: u64, hash: u64) -> Mark {
 }
 
 fn ask(witness: &mut Witness, mark: Option<Mark>) -> Option<Mark> {
+    offer(witness, mark, Overlap::default())
+}
+
+fn offer(witness: &mut Witness, mark: Option<Mark>, overlap: Overlap) -> Option<Mark> {
     let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(0) };
-    let request = MarkRequest { asker, number: 1, slots: vec![Slot { group: GROUP, token: 0, mark }] };
+    let request = MarkRequest { asker, number: 1, slots: vec![Slot { group: GROUP, token: 0, mark, overlap }] };
     witness.answer(request).slots.remove(0).mark
 }
 
@@ -45,6 +49,22 @@ fn a_witness_takes_only_higher_numbers() {
     assert_eq!(stored, [mark(0, 5, 1), mark(9, 1, 4)].map(|it| Record::Mark(GROUP, it)));
     let mut restarted = Witness::start(start(1, 0, 1), stored.into_iter().rev());
     assert_eq!(ask(&mut restarted, None), Some(mark(9, 1, 4)));
+}
+
+#[test]
+fn only_an_open_mark_is_extended_and_the_longest_outlasts_a_restart() {
+    let up_to = |index| Mark { position: Position { term: 0, index }, ..mark(0, 5, index) };
+    let extend = |witness: &mut Witness, from, to| {
+        let overlap = Overlap { extends: Some(LogHash(from)), is_open: true };
+        offer(witness, Some(up_to(to)), overlap).unwrap().position.index
+    };
+    let mut witness = Witness::start(start(1, 0, 0), []);
+    let held = [(0, 1), (1, 2), (1, 3), (1, 2), (2, 4)].map(|(from, to)| extend(&mut witness, from, to));
+    assert_eq!(held, [1, 2, 2, 2, 4]);
+    let mut restarted = Witness::start(start(1, 0, 1), witness.take_unsynced().into_iter().rev());
+    assert_eq!(extend(&mut restarted, 4, 5), 4);
+    assert_eq!(ask(&mut witness, None), Some(up_to(4)));
+    assert_eq!([(2, 4), (4, 5)].map(|(from, to)| extend(&mut witness, from, to)), [4, 4]);
 }
 
 #[test]

@@ -91,6 +91,7 @@ impl NodeArchive {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(ARCHIVE_THREAD)
+            .on_thread_start(tollgate_process::go_after_payments)
             .thread_keep_alive(IDLE_THREAD_LIFE)
             .max_blocking_threads(tollgate_process::limits::blocking_threads())
             .enable_all()

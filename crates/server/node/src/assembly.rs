@@ -277,7 +277,6 @@ impl<'a> Parts<'a> {
             started: self.started,
             tuning: config.lane_tuning(&threads),
             cores: threads.cores,
-            priority: config.lane_priority(),
             data_dir: config.data_dir.clone(),
             lanes: self.lanes.clone(),
             responses: Default::default(),

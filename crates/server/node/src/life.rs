@@ -41,6 +41,7 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
         return crate::as_witness::run(&config, cluster, on_ready);
     }
     config.check_exposure()?;
+    process::set_lane_priority(config.lane_priority());
     let threads = limits::plan_threads(&config)?;
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)

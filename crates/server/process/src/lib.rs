@@ -5,6 +5,7 @@ pub mod limits;
 mod log_queue;
 mod logging;
 mod parent;
+mod priority;
 mod stopwatch;
 
 use std::panic::{self, AssertUnwindSafe};
@@ -19,6 +20,9 @@ pub use self::build::{Build, note_required_format, offered_formats};
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 pub use self::parent::end_with_parent;
+pub use self::priority::{
+    go_after_payments, go_before_other_threads, set_lane_priority, yield_to_other_threads,
+};
 pub use self::stopwatch::Stopwatch;
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
@@ -63,23 +67,6 @@ pub fn die_with_any_task(runtimes: &'static [&'static str]) {
             die("a task has panicked");
         }
     }));
-}
-
-/// Lets other threads go before this one when the processors are all busy.
-pub fn yield_to_other_threads() {
-    // Elsewhere, niceness belongs to the whole process.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(2);
-    }
-}
-
-/// Lowers this thread's niceness by so many steps.
-pub fn go_before_other_threads(steps: u8) -> std::io::Result<()> {
-    // A sandbox may forbid even a call that changes nothing.
-    if cfg!(target_os = "linux") && steps > 0 {
-        rustix::process::nice(-i32::from(steps))?;
-    }
-    Ok(())
 }
 
 pub fn cpu_time() -> Duration {

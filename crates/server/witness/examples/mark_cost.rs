@@ -108,6 +108,7 @@ fn request(node: u32, count: u64) -> MarkRequest {
     let mark =
         Some(Mark { roster, count, rank: 1, leader, position, hash, successor, range: IdRange::ALL, bounds });
     let slot = |group| Slot {
+        overlap: Default::default(),
         group: GroupId::shard(node * GROUPS_PER_NODE + group, 0),
         token: count,
         mark: mark.clone(),

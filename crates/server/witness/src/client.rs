@@ -148,7 +148,7 @@ impl WitnessClient {
     pub fn send_all(&self, requests: Vec<(WitnessId, MarkRequest)>) {
         let mut writes = BTreeMap::<_, Messages>::new();
         for (to, request) in requests {
-            let request = Request::Marks(request);
+            let request = Request::marks(request);
             writes.entry(to).and_modify(|it| it.push(&request)).or_insert_with(|| Messages::of(&request));
         }
         for (to, messages) in writes {

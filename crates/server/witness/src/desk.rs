@@ -201,6 +201,7 @@ impl Desk {
             Request::Revoke(_) | Request::Remind(_) | Request::Status => return Some(request),
             Request::AllMarks { .. }
             | Request::AdmitRestore(_)
+            | Request::OverlappingMarks(..)
             | Request::SeekProbe(..)
             | Request::SeekWritten(..) => return None,
         };
@@ -238,6 +239,7 @@ impl Desk {
                 Reply::LastRotation(self.witness.last_rotation())
             }
             Request::SeekProbe(..) | Request::SeekWritten(..) => unreachable!("the lookout answers it"),
+            Request::OverlappingMarks(..) => unreachable!("its reader has unpacked it"),
             Request::RequireFormat(format) => {
                 self.disk.require_format(format, &mut self.witness)?;
                 Reply::Status(self.status())

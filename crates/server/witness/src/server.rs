@@ -151,7 +151,7 @@ async fn read(
         match request {
             Request::SeekProbe(probe, look) => lookout.answer(channel.clone(), Sought::Probe(probe), look),
             Request::SeekWritten(file, look) => lookout.answer(channel.clone(), Sought::Written(file), look),
-            request => queue.push(channel.clone(), request),
+            request => queue.push(channel.clone(), request.unpacked()),
         }
         Ok(())
     };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_archive::{Probe, Written};
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Formats, GroupId, Incarnation};
-use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Receipt, Standing};
+use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Overlap, Receipt, Standing};
 
 use crate::Look;
 
@@ -42,6 +42,26 @@ pub(crate) enum Request {
     SeekProbe(Probe, Look),
     /// Since format 27.
     SeekWritten(Written, Look),
+    /// Like `Marks`, with the overlap of each slot. Since format 27.
+    OverlappingMarks(MarkRequest, Vec<Overlap>),
+}
+
+impl Request {
+    pub fn marks(request: MarkRequest) -> Self {
+        let overlaps = request.slots.iter().map(|slot| slot.overlap);
+        if overlaps.clone().all(|it| it == Overlap::default()) {
+            return Self::Marks(request);
+        }
+        let overlaps = overlaps.collect();
+        Self::OverlappingMarks(request, overlaps)
+    }
+
+    /// Puts any overlaps back into their slots.
+    pub fn unpacked(self) -> Self {
+        let Self::OverlappingMarks(mut request, overlaps) = self else { return self };
+        request.slots.iter_mut().zip(overlaps).for_each(|(slot, overlap)| slot.overlap = overlap);
+        Self::Marks(request)
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -65,6 +65,10 @@ pub enum Rule {
     ChangeIsChosenFirst,
     /// A read waits for the present mark to be chosen again.
     ReadAsksAgain,
+    /// Only a closed mark lets a leader move on from its number.
+    ClosedBeforeNextNumber,
+    /// An extension names the hash of the mark that it extends.
+    ExtensionHasHash,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,6 +97,8 @@ pub struct Case {
     pub in_turn: bool,
     /// An operator may state, once, that the running starts have forgotten nothing of their disks.
     pub abandon: bool,
+    /// Marks are open until their witness closes them, and may be extended meanwhile.
+    pub overlap: bool,
     pub without: Option<Rule>,
 }
 
@@ -109,6 +115,10 @@ struct Start {
     disk: u8,
     /// What it has held under each roster and number. The last one is its register.
     held: [u8; SLOTS],
+    /// The marks that it has held there before it extended them, the latest first.
+    extended: [[u8; 2]; SLOTS],
+    /// Whether its register may still be extended.
+    is_open: bool,
     /// How many faults had happened when it began, and the lowest slot in which it could still reply after each.
     born: u8,
     lowest_after: [u8; 4],
@@ -120,9 +130,20 @@ impl Start {
         named_by: 0,
         disk: 0,
         held: [NONE.0; SLOTS],
+        extended: [[NONE.0; 2]; SLOTS],
+        is_open: false,
         born: 0,
         lowest_after: [0; 4],
     };
+    fn all_held(&self, slot: usize) -> impl Iterator<Item = u8> {
+        self.extended[slot].into_iter().chain([self.held[slot]]).filter(|&it| it != NONE.0)
+    }
+    fn has_held(&self, slot: usize, log: Log) -> bool {
+        self.all_held(slot).any(|it| it == log.0)
+    }
+    fn has_closed(&self, slot: usize) -> bool {
+        !self.is_open || self.top() != Some(slot)
+    }
     fn top(&self) -> Option<usize> {
         self.held.iter().rposition(|&it| it != NONE.0)
     }
@@ -149,6 +170,8 @@ pub struct State {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     Takes { witness: usize, start: usize, roster: usize, number: usize, mark: Log },
+    Extends { witness: usize, start: usize, mark: Log },
+    Closes { witness: usize, start: usize },
     Suffers(Fault, usize),
     NewestStartsAreNamedBy(Log),
     Abandon,
@@ -202,14 +225,14 @@ impl Case {
 
     fn held(&self, state: &State, slot: usize) -> impl Iterator<Item = Log> {
         let starts = state.witnesses.iter().flat_map(|it| &it.starts);
-        let set = starts.filter(|it| it.held[slot] != NONE.0).fold(0u64, |set, it| set | 1 << it.held[slot]);
+        let set = starts.flat_map(|it| it.all_held(slot)).fold(0u64, |set, it| set | 1 << it);
         (0..48).filter(move |bit| set >> bit & 1 != 0).map(Log)
     }
 
     /// The marks that some leader may have committed.
     fn chosen(&self, state: &State) -> Vec<(usize, Log)> {
         let held = self.slots().flat_map(|slot| self.held(state, slot).map(move |log| (slot, log)));
-        held.filter(|&(slot, log)| self.has_quorum(state, slot, log, |it| it.held[slot] == log.0)).collect()
+        held.filter(|&(slot, log)| self.has_quorum(state, slot, log, |it| it.has_held(slot, log))).collect()
     }
 
     fn may_send(&self, state: &State, chosen: &[(usize, Log)], slot: usize, log: Log) -> bool {
@@ -227,7 +250,10 @@ impl Case {
         let follows = match number {
             1 => roster == 0 || may_begin(),
             _ if !self.has(Rule::QuorumBeforeNextNumber) => self.held(state, slot - 1).any(contains),
-            _ => self.has_quorum(state, slot, log, |it| contains(Log(it.held[slot - 1]))),
+            _ => self.has_quorum(state, slot, log, |it| {
+                contains(Log(it.held[slot - 1]))
+                    && (it.has_closed(slot - 1) || !self.has(Rule::ClosedBeforeNextNumber))
+            }),
         };
         follows || self.held(state, slot).any(|mark| contains(mark) || !self.has(Rule::ContainBeforeAdopting))
     }
@@ -254,8 +280,21 @@ impl Case {
                             taker.starts[start].is_running = false;
                         }
                         taker.starts[start + usize::from(replaces)].held[slot] = mark.0;
+                        taker.starts[start + usize::from(replaces)].is_open = self.overlap;
                         taker.has_forgotten &= roster == 0 || it.named_by >> mark.change() & 1 == 0;
                         out.push((Step::Takes { witness, start, roster, number, mark }, next));
+                    }
+                    let held = Log(it.held[slot]);
+                    if it.is_running
+                        && !it.has_closed(slot)
+                        && mark.len() > held.len()
+                        && (mark.extends(held) || !self.has(Rule::ExtensionHasHash))
+                        && it.extended[slot][1] == NONE.0
+                    {
+                        let mut next = state.clone();
+                        let taker = &mut next.witnesses[witness].starts[start];
+                        (taker.extended[slot], taker.held[slot]) = ([held.0, it.extended[slot][0]], mark.0);
+                        out.push((Step::Extends { witness, start, mark }, next));
                     }
                 }
             }
@@ -305,6 +344,13 @@ impl Model for Case {
 
     fn steps(&self, state: &State, out: &mut Vec<(Step, State)>) {
         self.take_marks(state, out);
+        for (witness, start) in (0..WITNESSES).flat_map(|it| (0..3).map(move |start| (it, start))) {
+            if state.witnesses[witness].starts[start].is_open {
+                let mut next = state.clone();
+                next.witnesses[witness].starts[start].is_open = false;
+                out.push((Step::Closes { witness, start }, next));
+            }
+        }
         let is_unused = |index: usize| state.used_faults >> index & 1 == 0;
         for (index, &fault) in self.faults.iter().enumerate() {
             if is_unused(index) && !(0..index).any(|it| is_unused(it) && self.faults[it] == fault) {

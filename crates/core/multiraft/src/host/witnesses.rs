@@ -24,7 +24,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             return;
         }
         self.io.witnesses.hear(now, reply.number, reply.from, reply.standing);
-        for Slot { group, token, mark } in reply.slots {
+        for Slot { group, token, mark, .. } in reply.slots {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(
                     now,

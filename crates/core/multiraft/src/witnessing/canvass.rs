@@ -2,7 +2,7 @@
 
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, Now};
-use tollgate_witness_rules::{Mark, Roster, Slot, Standing, WitnessId, WitnessStart};
+use tollgate_witness_rules::{Mark, Overlap, Roster, Slot, Standing, WitnessId, WitnessStart};
 
 use super::Contacts;
 use crate::timeouts::ASK_WITNESSES_AGAIN_AFTER;
@@ -20,6 +20,7 @@ pub(crate) struct Answer {
 pub(super) struct Canvass {
     group: GroupId,
     token: u64,
+    overlap: Overlap,
     asked: Vec<WitnessId>,
     /// Starts that had answered before the token was drawn. Only they count, beside those that a roster names. So a quorum's
     /// starts all ran at one moment, and witnesses that forget one after another cannot add up to one.
@@ -34,21 +35,22 @@ impl Canvass {
         (contacts, now): (&mut Contacts, Now),
         group: GroupId,
         mut asked: Vec<WitnessId>,
-        offer: Option<&Mark>,
+        offer: Option<(&Mark, Overlap)>,
     ) -> Self {
+        let (offer, overlap) = (offer.map(|it| it.0), offer.map(|it| it.1).unwrap_or_default());
         asked.extend(offer.into_iter().flat_map(|mark| mark.roster.ids()));
         asked.sort_unstable();
         asked.dedup();
         let known = asked.iter().filter_map(|&id| contacts.last_start(id)).collect();
         let canvass =
-            Self { group, token: contacts.token(), asked, known, answers: Vec::new(), last_sent: now };
+            Self { group, token: contacts.token(), overlap, asked, known, answers: Vec::new(), last_sent: now };
         canvass.asked.iter().for_each(|&id| canvass.send((contacts, now), id, offer));
         canvass
     }
 
     fn send(&self, (contacts, now): (&mut Contacts, Now), to: WitnessId, offer: Option<&Mark>) {
         let mark = offer.filter(|mark| mark.roster.ids().any(|id| id == to)).cloned();
-        contacts.ask(now, to, Slot { group: self.group, token: self.token, mark });
+        contacts.ask(now, to, Slot { group: self.group, token: self.token, mark, overlap: self.overlap });
     }
 
     fn is_due_again(&mut self, now: Now) -> bool {
@@ -83,9 +85,17 @@ impl Canvass {
         }
     }
 
+    pub fn overlap(&self) -> Overlap {
+        self.overlap
+    }
+
+    pub fn is_answered_by(&self, answer: &Answer) -> bool {
+        answer.token == self.token
+    }
+
     /// Returns whether it answers this question.
     pub fn take(&mut self, answer: Answer) -> bool {
-        let is_ours = answer.token == self.token;
+        let is_ours = self.is_answered_by(&answer);
         if is_ours {
             self.answers.retain(|earlier| earlier.from != answer.from);
             self.answers.push(answer);

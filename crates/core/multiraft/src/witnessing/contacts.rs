@@ -25,6 +25,8 @@ pub(crate) struct Contacts {
     earlier_abandonments: Vec<Abandonment>,
     /// The groups whose replica here stands with the votes of lost nodes.
     rebuilding: BTreeSet<GroupId>,
+    /// Whether the cluster's format has open marks.
+    pub allows_overlap: bool,
 }
 
 #[derive(Default)]

@@ -10,12 +10,15 @@
 //!    sends no entries, since they might replace a committed one.
 //! 6. Later marks add what a majority has synced, and commit it.
 //! 7. A mark stops at the entry that begins another roster. Once it is chosen in the leader's own rank, the leader moves there.
+//! 8. A later mark may be left *open*, and is then [extended](super::series) under the same number. The answers to an open mark
+//!    can only choose it. For rules 2 and 3, the leader asks again and closes it.
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now};
-use tollgate_witness_rules::{Leader, Mark, MarkNumber, Roster};
+use tollgate_witness_rules::{Leader, Mark, MarkNumber, Overlap, Roster};
 
 use super::canvass::Canvass;
+use super::series::{Flight, Series};
 use super::{Answer, Contacts, LogView};
 use crate::StateMachine;
 use crate::disk::Disk;
@@ -26,10 +29,11 @@ pub(crate) struct Marker {
     group: GroupId,
     known: Knowledge,
     seals_left: u8,
-    /// The last one sent. There is one under way at a time.
+    /// The last one sent.
     mark: Mark,
     is_chosen: bool,
     canvass: Canvass,
+    series: Series,
     /// Since when it has waited for a quorum, if it does.
     waits_since: Option<Now>,
     read: Read,
@@ -138,7 +142,7 @@ impl Marker {
             Some(highest.count + u64::from(may_go_on))
         });
         let (mark, waits_since) = (known.mark(log, count.unwrap_or(1), 0), Some(link.1));
-        let canvass = Canvass::begin(link, group, log.witnesses(), Some(&mark));
+        let canvass = Canvass::begin(link, group, log.witnesses(), Some((&mark, Overlap::default())));
         Self {
             group,
             known,
@@ -146,6 +150,7 @@ impl Marker {
             mark,
             is_chosen: false,
             canvass,
+            series: Series::default(),
             waits_since,
             read: Read::None,
             read_waits_since: None,
@@ -171,6 +176,7 @@ impl Marker {
     /// Has a mark chosen by a request that leaves after this call. That shows that no other leader has committed anything.
     pub fn begin_read(&mut self) {
         self.read = Read::Wanted;
+        self.series.begin_read();
     }
 
     /// The index that must be applied before the reads are answered, once they are confirmed.
@@ -180,16 +186,21 @@ impl Marker {
 
     /// Sends the next mark if there is something to commit, or else repeats the last if a read needs that.
     pub fn poll<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
-        if !self.is_chosen {
+        let overlap = self.canvass.overlap();
+        if !(self.is_chosen || overlap.is_open && self.series.has_room()) {
             return;
         }
         let index = log.markable_index();
-        if index > log.commit_index() && self.known.floor <= log.stored_index() {
-            self.send(link, log, self.mark.count + 1, index);
-        } else if self.read == Read::Wanted {
+        let marked = if overlap.is_open { self.mark.position.index } else { 0 };
+        if index > log.commit_index().max(marked) && self.known.floor <= log.stored_index() {
+            self.advance(link, log, index);
+        } else if self.is_chosen && !overlap.is_open && overlap.extends.is_some() {
+            // A witness that has missed part of the series can take only a higher number.
+            self.send(link, log, self.mark.count + 1, 0);
+        } else if self.is_chosen && self.read == Read::Wanted {
             let since = *self.read_waits_since.get_or_insert(link.1);
             if log.last().index == log.commit_index() || link.1 >= since + READ_AWAITS_MARK_FOR {
-                self.ask(link, log);
+                self.ask(link, log, overlap, None);
             }
         }
     }
@@ -200,7 +211,10 @@ impl Marker {
         log: &LogView<M, D>,
     ) -> Option<Progress> {
         let Some(since) = self.waits_since else {
-            self.canvass.spread((contacts, now), &self.mark);
+            match self.canvass.overlap().is_open && !self.series.goes_on(now) {
+                true => self.close((contacts, now), log),
+                false => self.canvass.spread((contacts, now), &self.mark),
+            }
             return None;
         };
         self.canvass.repeat((contacts, now), Some(&self.mark));
@@ -213,8 +227,15 @@ impl Marker {
         log: &LogView<M, D>,
         answer: Answer,
     ) -> Option<Progress> {
+        if !self.canvass.is_answered_by(&answer) {
+            let flight = self.series.take(link.0, answer)?;
+            return self.choose_earlier(link.1, log, flight);
+        }
         if !self.canvass.take(answer) || self.waits_since.is_none() {
             return None;
+        }
+        if self.canvass.overlap().is_open && !planted(Bug::MoveOnFromOpenMark) {
+            return self.judge_open_mark(link, log);
         }
         let Self { known, canvass, mark: sent, .. } = self;
         if let Some(number) =
@@ -233,6 +254,38 @@ impl Marker {
         None
     }
 
+    /// Rule 8.
+    fn judge_open_mark<M: StateMachine, D: Disk>(
+        &mut self,
+        link: (&mut Contacts, Now),
+        log: &LogView<M, D>,
+    ) -> Option<Progress> {
+        let Self { canvass, mark: sent, .. } = self;
+        if canvass.has_quorum(link.0, &sent.roster, |mark| mark == Some(sent)) {
+            self.known.adopt(sent, log.commit_index());
+            return self.choose(link, log);
+        } else if canvass.marks().any(|mark| mark != sent) {
+            reached("witnesses: an open mark was not taken");
+            self.close(link, log);
+        }
+        None
+    }
+
+    fn choose_earlier<M: StateMachine, D: Disk>(
+        &mut self,
+        now: Now,
+        log: &LogView<M, D>,
+        Flight { mark, confirms_read, .. }: Flight,
+    ) -> Option<Progress> {
+        let index = mark.position.index;
+        self.known.adopt(&mark, log.commit_index());
+        self.waits_since = Some(now);
+        if confirms_read && self.read == Read::Asked {
+            self.read = Read::Confirmed(index);
+        }
+        (index <= log.stored_index()).then_some(Progress::Commit(index))
+    }
+
     fn refusal<M: StateMachine, D: Disk>(&self, log: &LogView<M, D>) -> Option<Progress> {
         let marks = self.canvass.marks().filter(|mark| mark.number() >= self.mark.number());
         let term = marks.filter(|mark| !self.known.counts(log, mark)).map(|mark| mark.leader.term).max()?;
@@ -246,6 +299,10 @@ impl Marker {
     ) -> Option<Progress> {
         let (was_sealed, index) = (self.is_sealed(), self.mark.position.index);
         (self.is_chosen, self.waits_since) = (true, None);
+        self.series.forget_earlier();
+        if was_sealed && !self.canvass.overlap().is_open && log.markable_index() > index {
+            self.series.note_overlap(link.1);
+        }
         self.seals_left = if planted(Bug::OneSeal) { 0 } else { self.seals_left.saturating_sub(1) };
         self.known.rank = if planted(Bug::NoRanks) { 0 } else { self.term() };
         if !self.is_sealed() {
@@ -263,7 +320,30 @@ impl Marker {
         }
     }
 
-    /// Sends a mark of the log up to `index`, or up to the floor if that is higher.
+    /// Rule 6: marks the log up to `index`, by extending an open mark or else under the next number.
+    fn advance<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>, index: u64) {
+        let extends = self.canvass.overlap().is_open.then_some(self.mark.hash);
+        match extends {
+            Some(_) => self.series.note_extension(),
+            None => self.series.begin(),
+        }
+        if !self.is_chosen {
+            self.series.note_overlap(link.1);
+        }
+        let mark = self.known.mark(log, self.mark.count + u64::from(extends.is_none()), index);
+        let is_open = link.0.allows_overlap && self.series.goes_on(link.1) && mark.successor.is_none();
+        let last = std::mem::replace(&mut self.mark, mark);
+        self.is_chosen = false;
+        self.ask(link, log, Overlap { extends, is_open }, extends.map(|_| last));
+    }
+
+    /// Offers the last mark again, so that the answers are final for its number.
+    fn close<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
+        self.is_chosen = false;
+        self.ask(link, log, Overlap { is_open: false, ..self.canvass.overlap() }, Some(self.mark.clone()));
+    }
+
+    /// Sends a closed mark of the log up to `index`, or up to the floor if that is higher.
     fn send<M: StateMachine, D: Disk>(
         &mut self,
         link: (&mut Contacts, Now),
@@ -277,15 +357,28 @@ impl Marker {
             self.seals_left = SEALS;
         }
         (self.mark, self.is_chosen) = (mark, false);
-        self.ask(link, log);
+        self.series.begin();
+        self.ask(link, log, Overlap::default(), None);
     }
 
-    fn ask<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
+    /// The answers to the `last` open mark still count, if it is under way.
+    fn ask<M: StateMachine, D: Disk>(
+        &mut self,
+        link: (&mut Contacts, Now),
+        log: &LogView<M, D>,
+        overlap: Overlap,
+        last: Option<Mark>,
+    ) {
+        let (last, confirms_read) = (last.filter(|_| self.waits_since.is_some()), self.read == Read::Asked);
         if self.read == Read::Wanted {
             (self.read, self.read_waits_since) = (Read::Asked, None);
         }
         self.waits_since.get_or_insert(link.1);
         let others = if self.is_sealed() { Vec::new() } else { log.witnesses() };
-        self.canvass = Canvass::begin(link, self.group, others, Some(&self.mark));
+        let canvass = Canvass::begin(link, self.group, others, Some((&self.mark, overlap)));
+        let canvass = std::mem::replace(&mut self.canvass, canvass);
+        if let Some(mark) = last {
+            self.series.keep(Flight { mark, canvass, confirms_read });
+        }
     }
 }

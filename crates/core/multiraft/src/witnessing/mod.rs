@@ -3,7 +3,7 @@
 //! **An entry commits when a majority of the voters has synced it, and a quorum of witnesses has then synced its mark.** So every
 //! applied entry is final, whatever any replica forgets.
 //!
-//! - [`marker`] is the leader's part, on which that rests.
+//! - [`marker`] is the leader's part, on which that rests. [`series`] lets its marks overlap.
 //! - [`mod@screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
 //! - [`fence`] and [`startup`] keep a replica that lacks a committed entry from getting in the way of one that has it.
 //! - [`seating`] chooses the next roster, and [`muster`] makes up for abandoned witnesses.
@@ -18,6 +18,7 @@ mod marker;
 mod muster;
 mod screen;
 mod seating;
+mod series;
 mod startup;
 mod status;
 

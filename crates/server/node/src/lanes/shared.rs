@@ -23,7 +23,6 @@ pub struct LaneShared {
     pub started: Instant,
     pub tuning: LaneTuning,
     pub cores: usize,
-    pub priority: u8,
     pub data_dir: PathBuf,
     pub lanes: Lanes,
     pub responses: Responses,

@@ -67,7 +67,7 @@ pub fn start(shared: &'static LaneShared, genesis: &Arc<Genesis>, links: &'stati
     for (index, genesis) in lanes.zip(std::iter::repeat(genesis.clone())) {
         process::spawn(format!("lane-{index}"), move || {
             *all.runners[index].lock() = Some(LaneRunner::load(shared, index, &genesis));
-            if let Err(error) = process::go_before_other_threads(shared.priority) {
+            if let Err(error) = process::go_before_other_threads() {
                 tracing::info!(%error, "lane_priority has no effect: it needs CAP_SYS_NICE or a higher RLIMIT_NICE");
             }
             shared.lanes.0[index].open();
@@ -130,7 +130,8 @@ impl LaneThreads {
             return Some(until);
         }
 
-        let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
+        // Several lanes share a sync. A single one lets its own begin before its turn has ended.
+        let (log, mut marks, mut rounds) = ((due.len() > 1).then(|| storage.hold_log()), Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));

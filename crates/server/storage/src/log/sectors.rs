@@ -105,9 +105,13 @@ pub struct LogFile {
 impl LogFile {
     /// Opens or creates the file with this number.
     pub fn open(folder: &Path, number: u32) -> Result<Self> {
-        let path = folder.join(format!("{number:016}.{EXTENSION}"));
+        let path = Self::path_of(folder, number);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         Ok(Self { file: file.at(&path)?, path })
+    }
+
+    pub fn path_of(folder: &Path, number: u32) -> PathBuf {
+        folder.join(format!("{number:016}.{EXTENSION}"))
     }
 
     pub fn number_of(path: &Path) -> Option<u32> {
@@ -162,8 +166,7 @@ impl LogFile {
 
     pub fn write_blanks(&self, blocks: Range<u32>) -> Result<()> {
         const STEP_BLOCKS: u32 = 16;
-        let sector = [&[0; DATA_BYTES][..], &Stamp::BLANK.encode()].concat();
-        let step = sector.repeat(STEP_BLOCKS as usize * BLOCK_SECTORS);
+        let step = blanks(STEP_BLOCKS);
         blocks.clone().step_by(STEP_BLOCKS as usize).try_for_each(|block| {
             let bytes = (blocks.end - block).min(STEP_BLOCKS) as usize * BLOCK_BYTES;
             self.file.write_all_at(&step[..bytes], byte_of(block)).at(&self.path)
@@ -184,6 +187,11 @@ impl LogFile {
             .at(&self.path)?;
         Ok(())
     }
+}
+
+/// Blocks that have stamps, and belong to no write.
+pub fn blanks(blocks: u32) -> Vec<u8> {
+    [&[0; DATA_BYTES][..], &Stamp::BLANK.encode()].concat().repeat(blocks as usize * BLOCK_SECTORS)
 }
 
 fn byte_of(block: u32) -> u64 {

@@ -1,12 +1,14 @@
 //! Which blocks each write gets, and which files are emptied, used again or deleted.
 //!
 //! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
-//! be stamped first, or take a sync of its own. So a file that has no live entry left is used again.
+//! be stamped first, or take a sync of its own. So a file that has no live entry left is used again, and a new one is
+//! [stamped in the background](super::blank_file) if there is time.
 
 use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration};
 
 use super::{
     LogReader,
+    blank_file::BlankFile,
     sectors::{BLOCK_BYTES, LogFile, Stamp},
 };
 use crate::{
@@ -24,6 +26,8 @@ const SMALL_WRITE_BLOCKS: u32 = 16;
 /// writes are so large that the disk may lack bandwidth (journal/decisions/syncs-after-a-death.md).
 const SLOW_WRITE: Duration = Duration::from_millis(100);
 const SLOW_WRITE_BLOCKS: u32 = 2 * SMALL_WRITE_BLOCKS;
+/// A smaller file is not worth a thread.
+const PREPARED_FROM_BLOCKS: u32 = 4 * BLOCKS_AHEAD;
 /// A file is emptied once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
 /// Files are emptied, however much must be copied, while those in use are more than this many times the live size
@@ -41,6 +45,7 @@ pub struct Space {
     end: Option<(u32, u32)>,
     /// Other files, which no synced write needs.
     free: Vec<u32>,
+    blank_file: BlankFile,
     /// The first write that may stamp ahead again.
     next_ahead: u64,
     /// The blank blocks that this process has written.
@@ -66,7 +71,8 @@ impl Space {
         end: Option<(u32, u32)>,
     ) -> Self {
         let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
-        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), next_ahead: 0, blanks: 0 }
+        let blank_file = BlankFile::new(&folder, file_blocks);
+        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), blank_file, next_ahead: 0, blanks: 0 }
     }
 
     pub fn blank_bytes(&self) -> u64 {
@@ -77,8 +83,14 @@ impl Space {
     pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32, last_took: Duration) -> Result<Room> {
         let (number, first) = match self.end.filter(|&(_, end)| end + blocks < self.file_blocks) {
             Some(end) => end,
-            None => (self.free.pop().map_or_else(|| self.create(log), Ok)?, 0),
+            None => {
+                self.blank_file.note_new_file();
+                (self.free.pop().map_or_else(|| self.create(log), Ok)?, 0)
+            }
         };
+        if self.free.is_empty() && self.file_blocks >= PREPARED_FROM_BLOCKS {
+            self.blank_file.prepare(first);
+        }
         let (file, needed) = (log.file(number).expect("it is open"), first + blocks + 1);
         self.end = Some((number, first + blocks));
 
@@ -114,8 +126,10 @@ impl Space {
 
     fn create(&mut self, log: &LogReader) -> Result<u32> {
         self.last_file += 1;
+        let stamped = self.blank_file.take(&LogFile::path_of(&self.folder, self.last_file)).unwrap_or(0);
         log.files.write().insert(self.last_file, Arc::new(LogFile::open(&self.folder, self.last_file)?));
-        self.stamped.insert(self.last_file, 0);
+        self.stamped.insert(self.last_file, stamped);
+        self.blanks += u64::from(stamped);
         dir::sync(&self.folder).map(|()| self.last_file)
     }
 
@@ -200,6 +214,25 @@ mod tests {
     fn a_slow_disk_syncs_each_write_once() {
         assert_eq!(second_syncs(SLOW_WRITE), 0);
         assert!(second_syncs(Duration::ZERO) > 50, "a quick disk should save the blanks instead");
+    }
+
+    #[test]
+    fn a_log_that_grows_slowly_finds_its_next_file_stamped() {
+        let dir = tempfile::tempdir().unwrap();
+        let (files, index, may_lack_last_write) = Default::default();
+        let log = LogReader { folder: dir.path().into(), files, index, may_lack_last_write };
+        let mut space = Space::new(dir.path().into(), 4 << 20, BTreeMap::new(), 0, None);
+        let take = |space: &mut Space, blocks| space.take(&log, 1, blocks, Duration::ZERO).unwrap();
+        assert!(take(&mut space, 600).stamped <= 600);
+        std::thread::sleep(Duration::from_millis(500));
+        take(&mut space, 400);
+        while !space.blank_file.is_ready() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let Room { number, file, stamped, .. } = take(&mut space, 400);
+        let stamps = file.read_stamps().unwrap();
+        assert_eq!((number, stamped, stamps.sound_blocks(), stamps.writes().count()), (2, 1024, 1024, 0));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
     }
 
     #[test]

@@ -74,7 +74,7 @@ pub async fn check_rosters(local: &LocalCluster, epoch: u32, witnesses: &[usize]
     }
     for (group, mark, holder) in &held {
         let marks = held.iter().filter(|it| it.0 == *group).map(|it| &it.1);
-        let newest = marks.max_by_key(|it| it.number()).unwrap_or(mark);
+        let newest = marks.max_by_key(|it| (it.number(), it.position.index)).unwrap_or(mark);
         anyhow::ensure!(newest.roster.seats.len() >= 3, "the roster of {group} has too few seats");
         // A witness that has left the roster keeps its last mark.
         let matters = mark == newest || newest.roster.seats.iter().any(|it| it.incarnation == *holder);

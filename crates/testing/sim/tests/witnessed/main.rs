@@ -10,6 +10,7 @@ mod flipped_bits;
 mod forgetting;
 mod hashes;
 mod open_bugs;
+mod overlap;
 mod process;
 mod quorums;
 mod rebuilds;

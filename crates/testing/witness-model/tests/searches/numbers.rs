@@ -8,9 +8,11 @@ const ONE_ROSTER: Case = Case {
     faults: &[],
     in_turn: false,
     abandon: false,
+    overlap: false,
     without: None,
 };
 const TWO_ROSTERS: Case = Case { numbers: [2, 1], changes: 1, ..ONE_ROSTER };
+const OVERLAP: Case = Case { numbers: [2, 0], changes: 1, overlap: true, ..ONE_ROSTER };
 const IN_TURN: Case = Case { faults: &[OldDisk, OldDisk], in_turn: true, payments: 1, ..TWO_ROSTERS };
 const OLD_AND_EMPTY: Case = Case { faults: &[OldDisk, EmptyDisk], numbers: [2, 0], ..ONE_ROSTER };
 const EMPTY_AND_ABANDON: Case = Case { faults: &[Restart, EmptyDisk], abandon: true, ..OLD_AND_EMPTY };
@@ -24,6 +26,19 @@ fn quorums_meet_while_one_witness_forgets() {
     assert_holds(OLD_AND_EMPTY, &[]);
     assert_holds(EMPTY_AND_ABANDON, &[]);
     assert_holds(Case { numbers: [1, 1], ..IN_TURN }, &[]);
+}
+
+#[test]
+fn marks_may_overlap() {
+    assert_holds(OVERLAP, &[]);
+    assert_holds(Case { numbers: [1, 1], ..OVERLAP }, &[]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn marks_may_overlap_while_one_witness_forgets() {
+    assert_holds(Case { faults: &[Twin], changes: 0, ..OVERLAP }, &[]);
+    assert_holds(Case { faults: &[Restart, OldDisk], changes: 0, ..OVERLAP }, &[]);
 }
 
 #[test]
@@ -58,6 +73,8 @@ fn each_rule_is_needed() {
         (StartsKnownBeforeRequest, IN_TURN, TwoHistories),
         (MarkStopsAtChange, TWO_ROSTERS, TwoHistories),
         (ChangeIsChosenFirst, TWO_ROSTERS, TwoHistories),
+        (ClosedBeforeNextNumber, OVERLAP, TwoHistories),
+        (ExtensionHasHash, OVERLAP, TwoHistories),
         (ReadAsksAgain, TWO_ROSTERS, StaleRead),
     ] {
         assert_needed(case, Case { without: Some(rule), ..case }, &[], harm);
