@@ -108,6 +108,7 @@
 - [Forming, watching and changing witnesses](operating-witnesses.md)
 - [The console, and following our own deployment guide](operations.md)
 - [CPU outside the lanes](outside-the-lanes.md)
+- [Marks overlap under one number](overlapping-marks.md)
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
 - [Owners that are policies](policies.md)

@@ -33,7 +33,8 @@ fn ask(witness: &mut Witness, mark: Option<Mark>) -> Option<Mark> {
 
 fn offer(witness: &mut Witness, mark: Option<Mark>, overlap: Overlap) -> Option<Mark> {
     let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(0) };
-    let request = MarkRequest { asker, number: 1, slots: vec![Slot { group: GROUP, token: 0, mark, overlap }] };
+    let request =
+        MarkRequest { asker, number: 1, slots: vec![Slot { group: GROUP, token: 0, mark, overlap }] };
     witness.answer(request).slots.remove(0).mark
 }
 

@@ -15,7 +15,11 @@ use tollgate_archive_rules::{
 use tollgate_payment::LedgerId;
 use tollgate_topology::FineRange;
 
-use crate::{Archive, Error, Result, archive::compute, frame, table};
+use crate::{
+    Archive, Error, Result,
+    archive::{compute, compute_upload},
+    frame, table,
+};
 
 /// A shard's first seal has about a hundred files.
 const INDEXES_AT_ONCE: usize = 8;
@@ -59,7 +63,7 @@ impl Addition {
         if addition.records.is_empty() {
             return Ok(addition);
         }
-        compute(move || {
+        compute_upload(move || {
             let Segment { header, payments } = Segment::cut(from, &addition.records, watermark)?;
             Ok(Self { segment: Some((header, table::encode(ledger, header, &payments))), ..addition })
         })

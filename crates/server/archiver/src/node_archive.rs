@@ -88,6 +88,7 @@ impl NodeArchive {
 
     pub(crate) fn at(locations: Vec<ArchiveLocation>, data_dir: &Path) -> Result<Arc<Self>> {
         let count = locations.len().max(1);
+        tollgate_archive::keep_upload_threads(ARCHIVE_THREAD)?;
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name(ARCHIVE_THREAD)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Appended, Error, Record, Writer, Written};
+use tollgate_archive::{Appended, Error, Record, Writer, Written, compute_upload};
 use tollgate_lane::{SpoolSlice, Upload, UploadOutcome, WitnessRequest};
 use tollgate_topology::GroupId;
 
@@ -46,7 +46,8 @@ async fn run(archiver: &Arc<Archiver>, group: GroupId, mut upload: Upload) -> Re
     }
     let any = stores.any().ok_or(Error::Untrusted)?;
     let (from, watermark) = (upload.from.cursor(any.ledger(), any.epoch().number), upload.slice.watermark);
-    let Some(records) = load_records(archiver, group, upload.slice).await else {
+    let slice = load_pages(archiver, group, upload.slice).await;
+    let Some(records) = compute_upload(move || slice?.records()).await else {
         return Ok(UploadOutcome::Failed);
     };
     let writer = Writer { node: archiver.settings.node, group };

@@ -21,7 +21,9 @@ pub fn set_lane_priority(steps: u8) {
 
 /// For a thread that commits wait for.
 pub fn go_before_other_threads() -> std::io::Result<()> {
-    Ok(PRIORITY.get().map_or(Ok(()), |&(usual, steps)| setpriority_process(None, usual - i32::from(steps)))?)
+    Ok(PRIORITY
+        .get()
+        .map_or(Ok(()), |&(usual, steps)| setpriority_process(None, usual - i32::from(steps)))?)
 }
 
 /// For a thread that takes new work.

@@ -57,7 +57,7 @@ fn a_page_is_written_once_and_stays_while_a_checkpoint_names_it() {
     let node = TestStorage::open(dir.path()).unwrap();
     assert_eq!(held(&node), [2, 3]);
     node.disk.submit(DiskJob::DeleteCheckpoint(shard(0)));
-    assert_eq!(held(&node), []);
+    assert!(held(&node).is_empty());
 }
 
 #[test]

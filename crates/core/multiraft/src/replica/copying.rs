@@ -7,6 +7,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
 
 use super::doubt::{DOUBT_FORMAT, SETTLES_DOUBTS};
+use super::leadership::CAUGHT_UP_ENTRIES;
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
 use crate::StateMachine;
@@ -102,6 +103,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             Some(leader) => leader.slowest_follower(self.tuning.keep_log_for).unwrap_or(u64::MAX),
             None => self.leaders_word.copied_by_all,
         }
+    }
+
+    /// Whether a member for which the log is kept is far behind.
+    pub fn has_laggard(&self, now: Now) -> bool {
+        self.copied_by_all(now) < self.raft.commit_index().saturating_sub(CAUGHT_UP_ENTRIES)
     }
 
     /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.

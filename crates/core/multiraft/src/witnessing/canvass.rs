@@ -42,8 +42,15 @@ impl Canvass {
         asked.sort_unstable();
         asked.dedup();
         let known = asked.iter().filter_map(|&id| contacts.last_start(id)).collect();
-        let canvass =
-            Self { group, token: contacts.token(), overlap, asked, known, answers: Vec::new(), last_sent: now };
+        let canvass = Self {
+            group,
+            token: contacts.token(),
+            overlap,
+            asked,
+            known,
+            answers: Vec::new(),
+            last_sent: now,
+        };
         canvass.asked.iter().for_each(|&id| canvass.send((contacts, now), id, offer));
         canvass
     }

@@ -321,7 +321,12 @@ impl Marker {
     }
 
     /// Rule 6: marks the log up to `index`, by extending an open mark or else under the next number.
-    fn advance<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>, index: u64) {
+    fn advance<M: StateMachine, D: Disk>(
+        &mut self,
+        link: (&mut Contacts, Now),
+        log: &LogView<M, D>,
+        index: u64,
+    ) {
         let extends = self.canvass.overlap().is_open.then_some(self.mark.hash);
         match extends {
             Some(_) => self.series.note_extension(),

@@ -71,7 +71,14 @@ mod tests {
         let mark =
             Mark { roster, count, rank, leader, position, hash, successor, range: IdRange::ALL, bounds };
         let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(1) };
-        let slots = || vec![Slot { group: GroupId::DIRECTORY, token: 7, mark: Some(mark.clone()), overlap: Default::default() }];
+        let slots = || {
+            vec![Slot {
+                group: GroupId::DIRECTORY,
+                token: 7,
+                mark: Some(mark.clone()),
+                overlap: Default::default(),
+            }]
+        };
         let mut awaited = AwaitedReplies::default();
         awaited.expect(&Vec::from_iter(
             (0..asked).map(|id| (WitnessId(id), MarkRequest { asker, number: 1, slots: slots() })),

@@ -131,7 +131,8 @@ impl LaneThreads {
         }
 
         // Several lanes share a sync. A single one lets its own begin before its turn has ended.
-        let (log, mut marks, mut rounds) = ((due.len() > 1).then(|| storage.hold_log()), Vec::new(), Vec::new());
+        let (log, mut marks, mut rounds) =
+            ((due.len() > 1).then(|| storage.hold_log()), Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));

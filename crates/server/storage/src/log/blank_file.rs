@@ -16,7 +16,7 @@ use tollgate_durable::{AlignedBytes, write_uncached};
 use super::sectors::{BLOCK_BYTES, blanks};
 
 /// It is no part of the log until it is complete and renamed.
-const NAME: &str = "blank";
+const NAME: &str = ".blank";
 const STEP_BLOCKS: u32 = 64;
 /// A log that fills half of a file sooner than this may need all of its disk's bandwidth (journal/decisions/disk-stalls.md).
 const SHORTEST_HALF: Duration = Duration::from_millis(500);

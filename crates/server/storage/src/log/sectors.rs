@@ -177,6 +177,19 @@ impl LogFile {
         self.file.sync_data().at(&self.path)
     }
 
+    /// Frees the cached pages of these synced blocks, which only saves memory.
+    pub fn evict(&self, blocks: Range<u32>) {
+        #[cfg(target_os = "linux")]
+        if let Some(bytes) = std::num::NonZeroU64::new(byte_of(blocks.len() as u32)) {
+            let _ = rustix::fs::fadvise(
+                &self.file,
+                byte_of(blocks.start),
+                Some(bytes),
+                rustix::fs::Advice::DontNeed,
+            );
+        }
+    }
+
     /// Makes the file read as it is on the disk. A killed process may have left a write in the page cache, and after
     /// a failed sync Linux keeps the lost writes there and marks them clean.
     pub fn sync_and_evict(&self) -> Result<()> {

@@ -72,7 +72,17 @@ impl Space {
     ) -> Self {
         let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
         let blank_file = BlankFile::new(&folder, file_blocks);
-        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), blank_file, next_ahead: 0, blanks: 0 }
+        Self {
+            folder,
+            file_blocks,
+            stamped,
+            last_file,
+            end,
+            free: Vec::new(),
+            blank_file,
+            next_ahead: 0,
+            blanks: 0,
+        }
     }
 
     pub fn blank_bytes(&self) -> u64 {
@@ -223,9 +233,9 @@ mod tests {
         let log = LogReader { folder: dir.path().into(), files, index, may_lack_last_write };
         let mut space = Space::new(dir.path().into(), 4 << 20, BTreeMap::new(), 0, None);
         let take = |space: &mut Space, blocks| space.take(&log, 1, blocks, Duration::ZERO).unwrap();
-        assert!(take(&mut space, 600).stamped <= 600);
-        std::thread::sleep(Duration::from_millis(500));
         take(&mut space, 400);
+        std::thread::sleep(Duration::from_millis(500));
+        assert_eq!([200, 300].map(|blocks| take(&mut space, blocks).number), [1, 1]);
         while !space.blank_file.is_ready() {
             std::thread::sleep(Duration::from_millis(10));
         }

@@ -176,7 +176,11 @@ async fn until(mut condition: impl AsyncFnMut() -> bool) {
 
 fn request(token: u64, mark: Option<Mark>) -> MarkRequest {
     let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(1) };
-    MarkRequest { asker, number: token, slots: vec![Slot { group: GROUP, token, mark, overlap: Default::default() }] }
+    MarkRequest {
+        asker,
+        number: token,
+        slots: vec![Slot { group: GROUP, token, mark, overlap: Default::default() }],
+    }
 }
 
 fn mark(count: u64) -> Mark {

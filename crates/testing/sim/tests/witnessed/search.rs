@@ -300,7 +300,14 @@ fn progress(cluster: &Cluster) -> Vec<u64> {
             [term, process.disk.drive.borrow().durable_index(group), words.len() as u64]
         })
     });
-    replicas.chain(cluster.witnesses.values().flat_map(|it| it.marks().flat_map(|(_, mark)| [mark.count, mark.position.index]))).collect()
+    replicas
+        .chain(
+            cluster
+                .witnesses
+                .values()
+                .flat_map(|it| it.marks().flat_map(|(_, mark)| [mark.count, mark.position.index])),
+        )
+        .collect()
 }
 
 /// Whether every member that runs has caught up, so that the group could lose any one of them.
