@@ -103,9 +103,9 @@ func (c *Client) Status(ctx context.Context, id PaymentID) (Status, error) {
 	return found.Status, err
 }
 
-// CoinStatus says whether there is an unspent coin with this ID, owner and amount.
+// CoinStatus says whether there is an unspent coin with this ID, owner, amount and asset.
 func (c *Client) CoinStatus(ctx context.Context, coin Coin) (Status, error) {
-	query := fmt.Sprintf("?owner=%s&amount=%d", coin.Owner, coin.Amount)
+	query := fmt.Sprintf("?owner=%s&amount=%d", coin.Owner, coin.Amount) + coin.Asset.parameter()
 	found, err := c.lookUp(ctx, "/v1/coins/", coin.ID, query, Unspent, SpentOrMissing)
 	return found.Status, err
 }

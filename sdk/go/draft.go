@@ -3,6 +3,7 @@ package tollgate
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -44,12 +45,14 @@ type Coin struct {
 	ID     CoinID `json:"coin"`
 	Owner  Owner  `json:"owner"`
 	Amount uint64 `json:"amount,string"`
+	Asset  Asset  `json:"asset,omitempty"`
 }
 
 // Output is a coin that a payment makes.
 type Output struct {
 	Owner  Owner  `json:"owner"`
 	Amount uint64 `json:"amount,string"`
+	Asset  Asset  `json:"asset,omitempty"`
 }
 
 // Draft is a payment that can still be changed.
@@ -64,9 +67,11 @@ type Draft struct {
 	Outputs []Output
 	// Reference says what the payment is for. It is no secret.
 	Reference []byte
+	// Key is how the index knows a transfer, or zero. The ledger gives it no meaning.
+	Key [16]byte
 }
 
-// Transfer spends the inputs whole. The two sums must be equal.
+// Transfer spends the inputs whole. The two sums must be equal in each asset.
 func Transfer(inputs []Coin, outputs []Output, expiry time.Time) Draft {
 	placement := Follow
 	if len(outputs) > maxOutputsThatFollow {
@@ -88,23 +93,30 @@ func Redeem(inputs []Coin, change []Output, expiry time.Time) Draft {
 	return draft
 }
 
-// Pay takes the largest of the coins until they cover the outputs, and gives the rest to changeTo.
+// Pay takes the largest coins of each asset until they cover the outputs, and gives the rest to changeTo.
 func Pay(coins []Coin, outputs []Output, changeTo Owner, expiry time.Time) (Draft, error) {
-	due, fits := sum(outputs, func(output Output) uint64 { return output.Amount })
+	due, fits := sums(outputs)
 	if !fits {
 		return Draft{}, errOverflow
 	}
-	coins = slices.SortedStableFunc(slices.Values(coins), func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
-	for i, coin := range coins[:min(len(coins), MaxInputs)] {
-		if coin.Amount > due {
-			outputs = append(slices.Clip(outputs), Output{changeTo, coin.Amount - due})
+	var inputs []Coin
+	for _, coin := range slices.SortedStableFunc(slices.Values(coins), func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) }) {
+		missing, isDue := due[coin.Asset]
+		if !isDue || len(inputs) == MaxInputs {
+			continue
 		}
-		if coin.Amount >= due {
-			return Transfer(coins[:i+1], outputs, expiry), nil
+		inputs, due[coin.Asset] = append(inputs, coin), missing-min(missing, coin.Amount)
+		if coin.Amount > missing {
+			outputs = append(slices.Clip(outputs), Output{changeTo, coin.Amount - missing, coin.Asset})
 		}
-		due -= coin.Amount
+		if coin.Amount >= missing {
+			delete(due, coin.Asset)
+		}
 	}
-	return Draft{}, ErrInsufficientFunds
+	if len(due) > 0 {
+		return Draft{}, ErrInsufficientFunds
+	}
+	return Transfer(inputs, outputs, expiry), nil
 }
 
 // Seal fixes the payment's bytes, and so its ID. A broken rule gives a [*RejectionError].
@@ -148,14 +160,31 @@ func (d Draft) checkHeader(referenceBytes, inputs, outputs int) error {
 	return nil
 }
 
+// assets has that of each input, and then that of each output.
+func (d Draft) assets() []Asset {
+	assets := make([]Asset, 0, len(d.Inputs)+len(d.Outputs))
+	for _, input := range d.Inputs {
+		assets = append(assets, input.Asset)
+	}
+	for _, output := range d.Outputs {
+		assets = append(assets, output.Asset)
+	}
+	return assets
+}
+
 func (d Draft) checkShape() error {
+	assets := slices.Compact(d.assets())
 	switch {
+	case slices.ContainsFunc(assets, func(asset Asset) bool { return asset.check() != nil }):
+		return reject("malformed", errAssetCode.Error())
 	case d.Kind == KindMint && (len(d.Inputs) > 0 || d.Placement != Scatter):
 		return reject("bad_mint", "a mint has no inputs, and scatters")
 	case d.Kind != KindMint && len(d.Inputs) == 0:
 		return reject("no_inputs", "the payment needs an input")
 	case d.Kind != KindRedeem && len(d.Outputs) == 0:
 		return reject("no_outputs", "the payment needs an output")
+	case d.Kind != KindTransfer && len(assets) > 1:
+		return reject("mixed_assets", "a mint or a redemption has one asset")
 	}
 	seen := map[CoinID]bool{}
 	for i, input := range d.Inputs {
@@ -168,15 +197,15 @@ func (d Draft) checkShape() error {
 }
 
 func (d Draft) checkMoney() error {
-	in, inFits := sum(d.Inputs, func(coin Coin) uint64 { return coin.Amount })
-	out, outFits := sum(d.Outputs, func(output Output) uint64 { return output.Amount })
+	in, inFits := sums(d.Inputs)
+	out, outFits := sums(d.Outputs)
 	empty := slices.IndexFunc(d.Inputs, func(coin Coin) bool { return coin.Amount == 0 })
 	switch {
 	case empty >= 0 || slices.ContainsFunc(d.Outputs, func(output Output) bool { return output.Amount == 0 }):
 		return &RejectionError{"zero_amount", "an amount is zero", empty}
 	case !inFits || !outFits:
 		return errOverflow
-	case d.Kind == KindTransfer && in != out, d.Kind == KindRedeem && in <= out:
+	case d.Kind == KindTransfer && !maps.Equal(in, out), d.Kind == KindRedeem && in[d.Inputs[0].Asset] <= out[d.Inputs[0].Asset]:
 		return reject("unbalanced", "the sums of the inputs and outputs do not fit the kind")
 	case slices.ContainsFunc(d.Outputs, func(output Output) bool { return output.Owner.isWeak() }):
 		return reject("weak_owner", "anybody could sign for an output's owner")
@@ -184,12 +213,18 @@ func (d Draft) checkMoney() error {
 	return nil
 }
 
-func sum[T any](items []T, amount func(T) uint64) (total uint64, fits bool) {
+func (c Coin) money() (uint64, Asset)   { return c.Amount, c.Asset }
+func (o Output) money() (uint64, Asset) { return o.Amount, o.Asset }
+
+// sums adds up each asset by itself.
+func sums[T interface{ money() (uint64, Asset) }](items []T) (totals map[Asset]uint64, fits bool) {
+	totals = map[Asset]uint64{}
 	for _, item := range items {
-		var carry uint64
-		if total, carry = bits.Add64(total, amount(item), 0); carry != 0 {
-			return 0, false
+		amount, asset := item.money()
+		total, carry := bits.Add64(totals[asset], amount, 0)
+		if totals[asset] = total; carry != 0 {
+			return nil, false
 		}
 	}
-	return total, true
+	return totals, true
 }

@@ -74,5 +74,5 @@ func clientOf(t *testing.T, nodes ...*fakeNode) *Client {
 }
 
 func mintUntil(expiry time.Time) *SignedPayment {
-	return must(Mint([]Output{{testKey(1).Owner(), 1}}, expiry).Sign(testLedger, testKey(0)))
+	return must(Mint([]Output{{Owner: testKey(1).Owner(), Amount: 1}}, expiry).Sign(testLedger, testKey(0)))
 }

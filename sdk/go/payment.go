@@ -2,7 +2,6 @@ package tollgate
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -15,7 +14,8 @@ type Ledger struct {
 	// Issuer is the founding one.
 	Issuer Owner `json:"issuer"`
 	// CurrentIssuer signs mints and redemptions. If it is zero, Issuer does.
-	CurrentIssuer Owner `json:"current_issuer"`
+	CurrentIssuer Owner       `json:"current_issuer"`
+	Assets        []AssetInfo `json:"assets"`
 }
 
 // Payment obeys the rules, and can no longer change.
@@ -53,12 +53,12 @@ func (p *Payment) Fields() Draft { return p.draft.clone() }
 func (p *Payment) Coins() []Coin {
 	coins := make([]Coin, len(p.draft.Outputs))
 	for i, output := range p.draft.Outputs {
-		coins[i] = Coin{CoinID{p.id, uint16(i)}, output.Owner, output.Amount}
+		coins[i] = Coin{CoinID{p.id, uint16(i)}, output.Owner, output.Amount, output.Asset}
 	}
 	return coins
 }
 
-// Signers are the inputs' distinct owners, and then the issuer if it must sign.
+// Signers are the inputs' distinct owners, and then the asset's issuer for a mint, or its redeemer for a redemption.
 func (p *Payment) Signers(ledger Ledger) []Owner {
 	var signers []Owner
 	for _, input := range p.draft.Inputs {
@@ -67,7 +67,7 @@ func (p *Payment) Signers(ledger Ledger) []Owner {
 		}
 	}
 	if p.draft.Kind != KindTransfer {
-		signers = append(signers, cmp.Or(ledger.CurrentIssuer, ledger.Issuer))
+		signers = append(signers, ledger.authority(p.draft.assets()[0], p.draft.Kind))
 	}
 	return signers
 }
@@ -84,7 +84,7 @@ func (p *Payment) Sign(ledger Ledger, keys ...*SecretKey) (*SignedPayment, error
 	for _, signer := range signers {
 		i := slices.IndexFunc(keys, func(key *SecretKey) bool { return key.owner == signer })
 		if i < 0 {
-			return nil, fmt.Errorf("the payment needs the key of %s", signer.Address())
+			return nil, missingSigner(signer)
 		}
 		signatures = append(signatures, ed25519.Sign(keys[i].secret(), message))
 	}

@@ -39,7 +39,7 @@ func TestProofsAreAssembled(t *testing.T) {
 		for name, signature := range v.Signatures {
 			signatures[name] = signature
 		}
-		ledger := Ledger{testLedger.ID, testLedger.Issuer, v.Issuer}
+		ledger := Ledger{ID: testLedger.ID, Issuer: testLedger.Issuer, CurrentIssuer: v.Issuer}
 		same(t, must(must(Decode(v.Encoded)).WithProofs(ledger, policies, signatures)).Bytes(), v.Encoded)
 	}
 }

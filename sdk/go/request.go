@@ -18,6 +18,7 @@ type PaymentRequest struct {
 	// Amount is zero if the payer chooses it.
 	Amount    uint64
 	Reference string
+	Asset     Asset
 }
 
 // ParseRequest reads a request's URI.
@@ -29,18 +30,21 @@ func ParseRequest(uri string) (PaymentRequest, error) {
 		return PaymentRequest{}, errors.New("this is not a payment request")
 	}
 	for name, values := range fields {
-		if len(values) > 1 || !slices.Contains([]string{"amount", "reference", "ledger"}, name) {
+		if len(values) > 1 || !slices.Contains([]string{"amount", "asset", "reference", "ledger"}, name) {
 			return PaymentRequest{}, fmt.Errorf("the request's field %q is unknown or repeated", name)
 		}
 	}
-	r := PaymentRequest{Reference: fields.Get("reference")}
+	r := PaymentRequest{Reference: fields.Get("reference"), Asset: Asset(fields.Get("asset"))}
+	if fields.Has("asset") && r.Asset == "" {
+		return PaymentRequest{}, errAssetCode
+	}
 	if fields.Has("amount") {
 		if r.Amount, err = strconv.ParseUint(fields.Get("amount"), 10, 64); err != nil || r.Amount == 0 {
 			return PaymentRequest{}, errors.New("a request's amount is from 1 to 2^64 - 1")
 		}
 	}
 	r.Payee, err = ParseAddress(address)
-	if err := errors.Join(err, r.checkReference(), r.Ledger.UnmarshalText([]byte(fields.Get("ledger")))); err != nil {
+	if err := errors.Join(err, r.checkReference(), r.Asset.check(), r.Ledger.UnmarshalText([]byte(fields.Get("ledger")))); err != nil {
 		return PaymentRequest{}, err
 	}
 	return r, nil
@@ -48,16 +52,19 @@ func ParseRequest(uri string) (PaymentRequest, error) {
 
 // URI is the request as text.
 func (r PaymentRequest) URI() (string, error) {
-	if err := r.checkReference(); err != nil {
+	if err := errors.Join(r.checkReference(), r.Asset.check()); err != nil {
 		return "", err
 	}
-	amount := ""
+	money := ""
 	if r.Amount > 0 {
-		amount = fmt.Sprintf("amount=%d&", r.Amount)
+		money = fmt.Sprintf("amount=%d&", r.Amount)
+	}
+	if r.Asset != "" {
+		money += fmt.Sprintf("asset=%s&", r.Asset)
 	}
 	reference := strings.ReplaceAll(url.QueryEscape(r.Reference), "~", "%7E")
 	reference = strings.ReplaceAll(reference, "%2A", "*")
-	return fmt.Sprintf("tollgate:%s?%sreference=%s&ledger=%s", r.Payee.Address(), amount, reference, r.Ledger), nil
+	return fmt.Sprintf("tollgate:%s?%sreference=%s&ledger=%s", r.Payee.Address(), money, reference, r.Ledger), nil
 }
 
 // Pay builds the payment that settles the request, as [Pay] does. If the payer chooses the amount, set Amount first.
@@ -65,7 +72,7 @@ func (r PaymentRequest) Pay(ledger Ledger, coins []Coin, changeTo Owner, expiry 
 	if r.Ledger != ledger.ID {
 		return Draft{}, fmt.Errorf("the request is for another ledger, %s", r.Ledger)
 	}
-	draft, err := Pay(coins, []Output{{r.Payee, r.Amount}}, changeTo, expiry)
+	draft, err := Pay(coins, []Output{{r.Payee, r.Amount, r.Asset}}, changeTo, expiry)
 	draft.Reference = []byte(r.Reference)
 	return draft, err
 }

@@ -98,7 +98,7 @@ func policiesOf[T any](owners []Owner, policies []*Policy, keys map[string]T) ([
 	needed := make([]*Policy, len(owners))
 	for i, owner := range owners {
 		if needed[i] = known[owner]; needed[i] == nil {
-			return nil, fmt.Errorf("the payment needs the key or the policy of %s", owner.Address())
+			return nil, missingSigner(owner)
 		}
 	}
 	return needed, nil

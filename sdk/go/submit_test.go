@@ -36,7 +36,7 @@ func scripted(t *testing.T, responses ...string) (*Client, func() []string) {
 }
 
 func testMint() *SignedPayment {
-	return must(Mint([]Output{{testKey(1).Owner(), 1}}, time.Now()).Sign(testLedger, testKey(0)))
+	return must(Mint([]Output{{Owner: testKey(1).Owner(), Amount: 1}}, time.Now()).Sign(testLedger, testKey(0)))
 }
 
 func outcome(payment *SignedPayment, status string) string {

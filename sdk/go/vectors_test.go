@@ -1,6 +1,7 @@
 package tollgate
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,15 +28,22 @@ func same[T any](t *testing.T, got, want T) {
 	}
 }
 
-// vectors reads one section of docs/vectors.json.
+// vectors reads one section of docs/vectors.json, with that of version 2.
 func vectors[T any](section string) (value T) {
 	var all map[string]json.RawMessage
 	must(0, json.Unmarshal(must(os.ReadFile("../../docs/vectors.json")), &all))
+	if more, has := all[section+"_v2"]; has {
+		all[section] = slices.Concat(bytes.TrimSuffix(all[section], []byte("]")), []byte(","), more[1:])
+	}
 	must(0, json.Unmarshal(all[section], &value))
 	return value
 }
 
-var testLedger = vectors[Ledger]("ledger")
+var testLedger = func() Ledger {
+	ledger := vectors[Ledger]("ledger")
+	ledger.Assets = []AssetInfo{{"EUR", 2, ledger.Issuer, ledger.Issuer}, {"USD", 2, ledger.Issuer, ledger.Issuer}}
+	return ledger
+}()
 
 func testKey(n byte) *SecretKey { return KeyFromSeed([32]byte(slices.Repeat([]byte{n}, 32))) }
 
@@ -52,14 +60,14 @@ func TestValidPayments(t *testing.T) {
 			Expiry          int64
 			Inputs          []Coin
 			Outputs         []Output
-			Reference       hexBytes
+			Reference, Key  hexBytes
 		}
 	}]("valid") {
 		t.Run(v.Name, func(t *testing.T) {
 			f := v.Fields
 			kind := Kind(slices.Index([]string{"transfer", "mint", "redeem"}, f.Kind))
 			placement := Placement(slices.Index([]string{"scatter", "follow"}, f.Placement))
-			draft := Draft{kind, placement, f.Nonce, time.Unix(f.Expiry, 0), f.Inputs, f.Outputs, f.Reference}
+			draft := Draft{kind, placement, f.Nonce, time.Unix(f.Expiry, 0), f.Inputs, f.Outputs, f.Reference, [16]byte(append(f.Key, make([]byte, 16)...))}
 			signed := must(draft.Sign(testLedger, testKey(2), testKey(1), testKey(0)))
 			same(t, signed.ID(), v.ID)
 			same(t, signed.Signers(testLedger), v.Signers)
@@ -102,7 +110,7 @@ func TestProofs(t *testing.T) {
 	}]("proofs") {
 		signed := must(Decode(v.Encoded))
 		if v.Name == "a mint by a later issuer" {
-			signed = must(signed.Sign(Ledger{testLedger.ID, testLedger.Issuer, testKey(2).Owner()}, testKey(2)))
+			signed = must(signed.Sign(Ledger{ID: testLedger.ID, Issuer: testLedger.Issuer, CurrentIssuer: testKey(2).Owner()}, testKey(2)))
 			signedHere++
 		}
 		same(t, signed.Bytes(), v.Encoded)
@@ -138,9 +146,10 @@ func TestRequests(t *testing.T) {
 		Address, Reference, Request string
 		Amount                      uint64 `json:",string"`
 		Ledger                      LedgerID
+		Asset                       Asset
 	}
 	for _, v := range vectors[[]request]("requests") {
-		want := PaymentRequest{v.Ledger, must(ParseAddress(v.Address)), v.Amount, v.Reference}
+		want := PaymentRequest{v.Ledger, must(ParseAddress(v.Address)), v.Amount, v.Reference, v.Asset}
 		same(t, must(ParseRequest(v.Request)), want)
 		same(t, must(want.URI()), v.Request)
 	}
@@ -164,7 +173,7 @@ func TestAKeyIsNeitherOverwrittenNorPrinted(t *testing.T) {
 
 func BenchmarkSign(b *testing.B) {
 	key, expiry := testKey(1), time.Now()
-	inputs, outputs := []Coin{{Owner: key.Owner(), Amount: 2}}, []Output{{key.Owner(), 1}, {key.Owner(), 1}}
+	inputs, outputs := []Coin{{Owner: key.Owner(), Amount: 2}}, []Output{{key.Owner(), 1, ""}, {key.Owner(), 1, ""}}
 	for b.Loop() {
 		must(Transfer(inputs, outputs, expiry).Sign(testLedger, key))
 	}

@@ -1,3 +1,4 @@
+import { ofAsset } from "./assets.js";
 import { ExpiryClock } from "./clock.js";
 import type { Coin } from "./encoding.js";
 import { toOwner } from "./owners.js";
@@ -32,11 +33,11 @@ export class Client {
   /** Asks which ledger the cluster keeps, and notes the node's clock for `expiry`. */
   async ledger(options: CallOptions = {}): Promise<Ledger> {
     const { time, ...ledger } = await this.#lookUps.persist(options, async (send) => {
-      const { id, issuer, current_issuer, time } = (await send("/v1/ledger")) as Partial<
+      const { id, issuer, current_issuer, assets, time } = (await send("/v1/ledger")) as Partial<
         Ledger & { current_issuer: string; time: number }
       >;
       if (!id || !issuer || !time) throw misfit();
-      return { id, issuer, currentIssuer: current_issuer, time };
+      return { id, issuer, currentIssuer: current_issuer, assets, time };
     });
     const midpoint = this.#clock.heardNode(time);
     if (midpoint !== undefined && (await this.#hasPassed(midpoint, options))) this.#clock.heardExpired(midpoint);
@@ -87,9 +88,9 @@ export class Client {
     return (await this.#lookUp("payments", id, "", ["accepted", "expired"], options)).status;
   }
 
-  /** Whether there is an unspent coin with this ID, owner and amount. */
-  async coinStatus({ id, owner, amount }: Coin, options: CallOptions = {}): Promise<CoinStatus> {
-    const query = `?owner=${toOwner(owner)}&amount=${amount}`;
+  /** Whether there is an unspent coin with this ID, owner, amount and asset. */
+  async coinStatus({ id, owner, amount, asset }: Coin, options: CallOptions = {}): Promise<CoinStatus> {
+    const query = `?${new URLSearchParams({ owner: toOwner(owner), amount: String(amount), ...ofAsset(asset) }).toString()}`;
     return (await this.#lookUp("coins", id, query, ["unspent", "spent_or_missing"], options)).status;
   }
 

@@ -1,14 +1,15 @@
 // A payment's body, and the rules that it must obey. See docs/protocol.md.
 
+import { ASSET_RULE, isAsset, ofAsset, show, sums } from "./assets.js";
 import { RejectedError } from "./errors.js";
-import { isWeak } from "./owners.js";
+import { fromHex, isWeak } from "./owners.js";
 
 export const MAX_INPUTS = 2048;
 export const MAX_OUTPUTS = 2048;
 export const MAX_REFERENCE_BYTES = 64;
 export const MAX_AMOUNT = 2n ** 64n - 1n;
 
-const VERSION = 1;
+const [KEY_BYTES, ASSET_BYTES] = [16, 8];
 const [HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES] = [20, 74, 40];
 const KINDS = ["transfer", "mint", "redeem"] as const;
 const PLACEMENTS = ["scatter", "follow"] as const;
@@ -22,6 +23,8 @@ export interface Output {
   readonly owner: string;
   /** In minor units. */
   readonly amount: bigint;
+  /** A code such as `EUR`. It is absent for the ledger's founding asset. */
+  readonly asset?: string;
 }
 
 export interface Coin extends Output {
@@ -38,9 +41,9 @@ export interface Fields {
   readonly inputs: readonly Coin[];
   readonly outputs: readonly Output[];
   readonly reference: Uint8Array;
+  /** The 16 bytes, in hexadecimal, by which the index knows a transfer. The ledger gives them no meaning. */
+  readonly key?: string;
 }
-
-export const total = (items: readonly Output[]) => items.reduce((sum, { amount }) => sum + amount, 0n);
 
 /** The owners must be keys. */
 export function encode(fields: Fields): Buffer {
@@ -51,8 +54,9 @@ export function encode(fields: Fields): Buffer {
   checkMoney(fields);
   if (!Number.isInteger(expiry) || expiry < 0 || expiry >= 2 ** 32)
     throw new RangeError("an expiry is in whole Unix seconds");
-  const body = Buffer.alloc(bytes);
-  body.set([VERSION, ...codes, reference.length]);
+  const extension = encodeExtension(fields);
+  const body = Buffer.alloc(bytes + (extension?.length ?? 0));
+  body.set([extension ? 2 : 1, ...codes, reference.length]);
   body.writeUInt16BE(inputs.length, 4);
   body.writeUInt16BE(outputs.length, 6);
   body.writeBigUInt64BE(nonce, 8);
@@ -67,13 +71,39 @@ export function encode(fields: Fields): Buffer {
   }
   outputs.forEach(writeOutput);
   body.set(reference, at);
+  extension?.copy(body, bytes);
   return body;
+}
+
+/** What version 2 adds. A payment has that version only if it needs it, and so has one encoding. */
+function encodeExtension({ key, inputs, outputs }: Fields): Buffer | undefined {
+  const assets = [...inputs, ...outputs].map(({ asset = "" }) => asset);
+  if (key === undefined && !assets.some(Boolean)) return undefined;
+  const bytes = Buffer.alloc(KEY_BYTES + ASSET_BYTES * assets.length);
+  if (key !== undefined) fromHex(key, KEY_BYTES, "a payment's key").copy(bytes);
+  if (key !== undefined && !bytes.some(Boolean)) throw new RejectedError("malformed", "a payment's key is not zero");
+  assets.forEach((asset, position) => bytes.write(asset, KEY_BYTES + ASSET_BYTES * position));
+  return bytes;
+}
+
+function decodeExtension(bytes: Buffer, fields: Fields): Fields {
+  if (!bytes.some(Boolean)) throw new RejectedError("malformed", "the payment needs no version 2");
+  const key = bytes.subarray(0, KEY_BYTES);
+  let at = KEY_BYTES;
+  const withAsset = <T>(item: T) => ({
+    ...item,
+    ...ofAsset(bytes.toString("latin1", at, (at += ASSET_BYTES)).replace(/\0+$/, "")),
+  });
+  const [inputs, outputs] = [fields.inputs.map(withAsset), fields.outputs.map(withAsset)];
+  return { ...fields, inputs, outputs, ...(key.some(Boolean) && { key: key.toString("hex") }) };
 }
 
 /** Reads the body with which these bytes begin. */
 export function decode(encoded: Buffer): Fields {
   if (encoded.length < HEADER_BYTES) throw new RejectedError("malformed", "the header is cut short");
-  if (encoded[0] !== VERSION) throw new RejectedError("unsupported_version", "the payment's version is not 1");
+  const version = encoded[0];
+  if (version !== 1 && version !== 2)
+    throw new RejectedError("unsupported_version", "the payment's version is not 1 or 2");
   const [referenceBytes, inputs, outputs] = [encoded.readUInt8(3), encoded.readUInt16BE(4), encoded.readUInt16BE(6)];
   const { kind, placement, bytes } = checkHeader(
     encoded.readUInt8(1),
@@ -82,12 +112,13 @@ export function decode(encoded: Buffer): Fields {
     inputs,
     outputs,
   );
-  if (encoded.length < bytes) throw new RejectedError("malformed", "the body is cut short");
+  const extensionBytes = version === 2 ? KEY_BYTES + ASSET_BYTES * (inputs + outputs) : 0;
+  if (encoded.length < bytes + extensionBytes) throw new RejectedError("malformed", "the body is cut short");
   let at = 8;
   const take = (length: number) => encoded.subarray(at, (at += length));
   const readOutput = () => ({ owner: take(32).toString("hex"), amount: take(8).readBigUInt64BE() });
   const readInput = () => ({ id: `${take(32).toString("hex")}:${take(2).readUInt16BE()}`, ...readOutput() });
-  return {
+  const fields = {
     kind,
     placement,
     nonce: take(8).readBigUInt64BE(),
@@ -96,6 +127,7 @@ export function decode(encoded: Buffer): Fields {
     outputs: Array.from({ length: outputs }, readOutput),
     reference: take(referenceBytes),
   };
+  return extensionBytes ? decodeExtension(take(extensionBytes), fields) : fields;
 }
 
 function checkHeader(kindCode: number, placementCode: number, referenceBytes: number, inputs: number, outputs: number) {
@@ -109,11 +141,15 @@ function checkHeader(kindCode: number, placementCode: number, referenceBytes: nu
 }
 
 function checkShape({ kind, placement, inputs, outputs }: Fields) {
+  const assets = new Set([...inputs, ...outputs].map(({ asset = "" }) => asset));
+  if (![...assets].every(isAsset)) throw new RejectedError("malformed", ASSET_RULE);
   if (kind === "mint" && (inputs.length > 0 || placement !== "scatter")) {
     throw new RejectedError("bad_mint", "a mint has no inputs, and scatters");
   }
   if (kind !== "mint" && inputs.length === 0) throw new RejectedError("no_inputs", "the payment needs an input");
   if (kind !== "redeem" && outputs.length === 0) throw new RejectedError("no_outputs", "the payment needs an output");
+  if (kind !== "transfer" && assets.size > 1)
+    throw new RejectedError("mixed_assets", "a mint or a redemption has one asset");
   const seen = new Set<string>();
   inputs.forEach(({ id }, position) => {
     if (seen.has(id)) throw new RejectedError("repeated_input", "a coin is named twice", position);
@@ -131,10 +167,15 @@ function checkMoney({ kind, inputs, outputs }: Fields) {
         position < inputs.length ? position : undefined,
       );
   });
-  const [spent, made] = [total(inputs), total(outputs)];
-  if (spent > MAX_AMOUNT || made > MAX_AMOUNT) throw new RejectedError("overflow", "a sum reaches 2^64");
-  if ((kind === "transfer" && spent !== made) || (kind === "redeem" && spent <= made)) {
-    throw new RejectedError("unbalanced", `a ${kind} cannot have inputs of ${spent} and outputs of ${made}`);
+  const [spent, made] = [sums(inputs), sums(outputs)];
+  if ([...spent, ...made].some(([, sum]) => sum > MAX_AMOUNT))
+    throw new RejectedError("overflow", "a sum reaches 2^64");
+  for (const [asset] of [...spent, ...made]) {
+    const [taken, given] = [spent.get(asset) ?? 0n, made.get(asset) ?? 0n];
+    if ((kind === "transfer" && taken !== given) || (kind === "redeem" && taken <= given)) {
+      const why = `a ${kind} cannot have inputs of ${show(taken, asset)} and outputs of ${show(given, asset)}`;
+      throw new RejectedError("unbalanced", why);
+    }
   }
   if (outputs.some(({ owner }) => isWeak(owner)))
     throw new RejectedError("weak_owner", "anybody could sign for an output's owner");

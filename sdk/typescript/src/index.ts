@@ -1,3 +1,4 @@
+export type { Asset } from "./assets.js";
 export { type Entry, Index, type Webhook } from "./balances.js";
 export { Client, type CoinStatus, type PaymentRecord, type PaymentStatus } from "./client.js";
 export {

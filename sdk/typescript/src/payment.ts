@@ -1,6 +1,7 @@
 import { createHash, randomBytes } from "node:crypto";
 
-import { type Coin, decode, encode, type Fields, MAX_INPUTS, type Output, total } from "./encoding.js";
+import { type Asset, ofAsset, show, sums } from "./assets.js";
+import { type Coin, decode, encode, type Fields, MAX_INPUTS, type Output } from "./encoding.js";
 import { InsufficientFundsError, RejectedError } from "./errors.js";
 import { hasSigned, type SecretKey } from "./keys.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
@@ -18,6 +19,7 @@ export interface Ledger {
   readonly issuer: string;
   /** It signs mints and redemptions. If it is absent, `issuer` does. */
   readonly currentIssuer?: string;
+  readonly assets?: readonly Asset[];
 }
 
 export interface PaymentOptions {
@@ -38,12 +40,17 @@ export class Payment {
   readonly #digest: Buffer;
 
   constructor(fields: Fields) {
-    const inputs = fields.inputs.map(({ id, owner, amount }) => ({
+    const inputs = fields.inputs.map(({ id, owner, amount, asset }) => ({
       id: id.toLowerCase(),
       owner: toOwner(owner),
       amount,
+      ...ofAsset(asset),
     }));
-    const outputs = fields.outputs.map(({ owner, amount }) => ({ owner: toOwner(owner), amount }));
+    const outputs = fields.outputs.map(({ owner, amount, asset }) => ({
+      owner: toOwner(owner),
+      amount,
+      ...ofAsset(asset),
+    }));
     this.fields = { ...fields, inputs, outputs, reference: Uint8Array.from(fields.reference) };
     this.#body = encode(this.fields);
     this.#digest = createHash("sha256").update(this.#body).digest();
@@ -52,7 +59,7 @@ export class Payment {
     this.id = home.slice(0, 4) + digest.slice(4, 56) + fields.expiry.toString(16).padStart(8, "0");
   }
 
-  /** Spends the inputs whole. The two sums must be equal. */
+  /** Spends the inputs whole. The two sums must be equal in each asset. */
   static transfer(inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions): Payment {
     return build("transfer", inputs, outputs, options);
   }
@@ -67,18 +74,23 @@ export class Payment {
     return build("redeem", inputs, change, options);
   }
 
-  /** Takes the largest of the coins until they cover the outputs, and gives the rest to `changeTo`. */
+  /** Takes the largest coins of each asset until they cover the outputs, and gives the rest to `changeTo`. */
   static pay(
     coins: readonly Coin[],
     outputs: readonly Output[],
     options: PaymentOptions & { changeTo: string },
   ): Payment {
-    const largest = coins.toSorted((a, b) => Number(b.amount - a.amount)).slice(0, MAX_INPUTS);
-    let due = total(outputs);
-    const last = largest.findIndex(({ amount }) => (due -= amount) <= 0n);
-    if (last < 0) throw new InsufficientFundsError(`the coins fall short by ${due}`);
-    const change = due < 0n ? [{ owner: options.changeTo, amount: -due }] : [];
-    return Payment.transfer(largest.slice(0, last + 1), [...outputs, ...change], options);
+    const largest = coins.toSorted((a, b) => Number(b.amount - a.amount));
+    const [inputs, change] = [[] as Coin[], [] as Output[]];
+    for (const [asset, sum] of sums(outputs)) {
+      const usable = largest.filter((it) => (it.asset ?? "") === asset).slice(0, MAX_INPUTS - inputs.length);
+      let due = sum;
+      const last = usable.findIndex(({ amount }) => (due -= amount) <= 0n);
+      if (last < 0) throw new InsufficientFundsError(`the coins fall short by ${show(due, asset)}`);
+      inputs.push(...usable.slice(0, last + 1));
+      if (due < 0n) change.push({ owner: options.changeTo, amount: -due, asset });
+    }
+    return Payment.transfer(inputs, [...outputs, ...change], options);
   }
 
   /** Its outputs. A payment that spends them may be sent right behind this one. */
@@ -90,10 +102,10 @@ export class Payment {
     return Uint8Array.from(this.#body);
   }
 
-  /** The inputs' distinct owners, and then the issuer if it must sign. */
+  /** The inputs' distinct owners, and then the asset's issuer for a mint, or its redeemer for a redemption. */
   signers(ledger: Ledger): string[] {
     const owners = [...new Set(this.fields.inputs.map(({ owner }) => owner))];
-    return this.fields.kind === "transfer" ? owners : [...owners, toOwner(ledger.currentIssuer ?? ledger.issuer)];
+    return this.fields.kind === "transfer" ? owners : [...owners, toOwner(authority(ledger, this.fields))];
   }
 
   /** What each signer signs, with plain Ed25519, or with ECDSA and SHA-256. */
@@ -184,6 +196,15 @@ export class SignedPayment {
   get id(): string {
     return this.payment.id;
   }
+}
+
+function authority(ledger: Ledger, { kind, inputs, outputs }: Fields): string {
+  const asset = (inputs[0] ?? outputs[0])?.asset ?? "";
+  const listed = ledger.assets?.find(({ code }) => code === asset);
+  if (listed && kind === "redeem" && listed.redeemer !== listed.issuer) return listed.redeemer;
+  if (!asset) return ledger.currentIssuer ?? ledger.issuer;
+  if (!listed) throw new TypeError(`the ledger had no asset ${asset} when it was asked`);
+  return listed.issuer;
 }
 
 function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions) {

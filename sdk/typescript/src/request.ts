@@ -1,3 +1,4 @@
+import { ASSET_RULE, isAsset, ofAsset } from "./assets.js";
 import { type Coin, MAX_AMOUNT, MAX_REFERENCE_BYTES } from "./encoding.js";
 import { formatAddress, fromHex, parseAddress } from "./owners.js";
 import { type Ledger, Payment } from "./payment.js";
@@ -8,12 +9,19 @@ export interface PaymentRequest {
   readonly address: string;
   /** Absent if the payer chooses it. */
   readonly amount?: bigint;
+  /** Absent for the ledger's founding asset. */
+  readonly asset?: string;
   readonly reference: string;
 }
 
 export function formatRequest(request: PaymentRequest): string {
-  const { ledger, address, amount, reference } = checked(request);
-  const query = new URLSearchParams({ ...(amount ? { amount: String(amount) } : {}), reference, ledger });
+  const { ledger, address, amount, asset, reference } = checked(request);
+  const query = new URLSearchParams({
+    ...(amount ? { amount: String(amount) } : {}),
+    ...ofAsset(asset),
+    reference,
+    ledger,
+  });
   return `tollgate:${address}?${query.toString()}`;
 }
 
@@ -22,13 +30,14 @@ export function parseRequest(uri: string): PaymentRequest {
   if (!address) throw new TypeError("this is not a payment request");
   const fields = new URLSearchParams(query);
   for (const name of fields.keys()) {
-    if (!["amount", "reference", "ledger"].includes(name) || fields.getAll(name).length > 1) {
+    if (!["amount", "asset", "reference", "ledger"].includes(name) || fields.getAll(name).length > 1) {
       throw new TypeError(`the request's field ${name} is unknown or repeated`);
     }
   }
-  const { amount, reference = "", ledger = "" } = Object.fromEntries(fields);
+  const { amount, asset, reference = "", ledger = "" } = Object.fromEntries(fields);
   if (amount !== undefined && !/^\d+$/.test(amount)) throw new TypeError("a request's amount has only digits");
-  return checked({ ledger, address, amount: amount === undefined ? undefined : BigInt(amount), reference });
+  if (asset === "") throw new TypeError(ASSET_RULE);
+  return checked({ ledger, address, asset, amount: amount === undefined ? undefined : BigInt(amount), reference });
 }
 
 /** Builds the payment that settles a request. If the payer chooses the amount, add it to the request first. */
@@ -38,13 +47,14 @@ export function payRequest(
   coins: readonly Coin[],
   options: { changeTo: string; expiry: number },
 ): Payment {
-  const { ledger: wanted, address, amount, reference } = checked(request);
+  const { ledger: wanted, address, amount, asset, reference } = checked(request);
   if (wanted !== ledger.id) throw new TypeError(`the request is for another ledger, ${wanted}`);
   if (amount === undefined) throw new TypeError("the request leaves the amount to the payer");
-  return Payment.pay(coins, [{ owner: address, amount }], { ...options, reference });
+  return Payment.pay(coins, [{ owner: address, amount, asset }], { ...options, reference });
 }
 
-function checked({ ledger, address, amount, reference }: PaymentRequest): PaymentRequest {
+function checked({ ledger, address, amount, asset, reference }: PaymentRequest): PaymentRequest {
+  if (!isAsset(asset)) throw new TypeError(ASSET_RULE);
   if (amount !== undefined && (amount < 1n || amount > MAX_AMOUNT))
     throw new RangeError("a request's amount is from 1 to 2^64 - 1");
   const bytes = Buffer.from(reference);
@@ -55,6 +65,7 @@ function checked({ ledger, address, amount, reference }: PaymentRequest): Paymen
     ledger: fromHex(ledger, 16, "a ledger's ID").toString("hex"),
     address: formatAddress(parseAddress(address)),
     amount,
+    ...ofAsset(asset),
     reference,
   };
 }

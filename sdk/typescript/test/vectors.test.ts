@@ -18,7 +18,12 @@ import {
 } from "tollgate-ledger";
 
 type Texts<Name extends string> = Record<Name, string>;
-const vectors = JSON.parse(await readFile(new URL("../../../../docs/vectors.json", import.meta.url), "utf8")) as {
+const file = JSON.parse(await readFile(new URL("../../../../docs/vectors.json", import.meta.url), "utf8")) as Record<
+  string,
+  unknown[]
+>;
+for (const name of ["valid", "invalid", "requests", "invalid_requests"]) file[name]!.push(...file[`${name}_v2`]!);
+const vectors = file as unknown as {
   ledger: Ledger;
   keys: Texts<"seed" | "public" | "address">[];
   invoice_keys: Texts<"seed" | "public" | "invoice">[];
@@ -41,7 +46,9 @@ const vectors = JSON.parse(await readFile(new URL("../../../../docs/vectors.json
     };
   })[];
 };
-const { ledger } = vectors;
+const founder = vectors.ledger.issuer;
+const assets = ["EUR", "USD"].map((code) => ({ code, decimals: 2, issuer: founder, redeemer: founder }));
+const ledger = { ...vectors.ledger, assets };
 const keyOf = ({ seed }: { seed: string }) => new SecretKey(Buffer.from(seed, "hex"));
 
 for (const { name, id, fields, signers, signed_message, encoded } of vectors.valid) {
@@ -49,8 +56,8 @@ for (const { name, id, fields, signers, signed_message, encoded } of vectors.val
     const payment = new Payment({
       ...fields,
       nonce: BigInt(fields.nonce),
-      inputs: fields.inputs.map(({ coin, owner, amount }) => ({ id: coin, owner, amount: BigInt(amount) })),
-      outputs: fields.outputs.map(({ owner, amount }) => ({ owner, amount: BigInt(amount) })),
+      inputs: fields.inputs.map((it) => ({ ...it, id: it.coin, amount: BigInt(it.amount) })),
+      outputs: fields.outputs.map((it) => ({ ...it, amount: BigInt(it.amount) })),
       reference: Buffer.from(fields.reference, "hex"),
     });
     assert.equal(payment.id, id);
@@ -161,4 +168,30 @@ test("two payments that are alike are two, unless they are given one nonce", () 
     assert.notEqual(build().id, build().id);
     assert.equal(build(0n).id, build(0n).id);
   }
+});
+
+test("assets are never added", () => {
+  const [{ owner }, bob] = [SecretKey.generate(), SecretKey.generate().owner];
+  const coins = ["", "EUR", "USD"].flatMap(
+    (asset) => Payment.mint([{ owner, amount: 100n, asset }], { expiry: 1 }).coins,
+  );
+  const pay = (amount: bigint) =>
+    Payment.pay(coins, [{ owner: bob, amount, asset: "EUR" }], { expiry: 1, changeTo: owner });
+  const { inputs, outputs } = pay(70n).fields;
+  assert.deepEqual([inputs, outputs[1]], [[coins[1]], { owner, amount: 30n, asset: "EUR" }]);
+  assert.throws(() => pay(101n), /short by 1 EUR/);
+});
+
+test("each asset has its issuer and its redeemer", () => {
+  const [one, two] = [SecretKey.generate().owner, SecretKey.generate().owner];
+  const assets = [
+    { code: "", decimals: 0, issuer: founder, redeemer: one },
+    { code: "EUR", decimals: 2, issuer: one, redeemer: two },
+  ];
+  const authorities = (asset: string) => {
+    const mint = Payment.mint([{ owner: two, amount: 1n, asset }], { expiry: 1 });
+    return [mint, Payment.redeem(mint.coins, [], { expiry: 1 })].map((it) => it.signers({ ...ledger, assets }).at(-1));
+  };
+  assert.deepEqual([...authorities(""), ...authorities("EUR")], [founder, one, one, two]);
+  assert.throws(() => authorities("USD"), /no asset USD/);
 });

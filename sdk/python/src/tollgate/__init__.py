@@ -1,6 +1,7 @@
 """Build, sign, submit and look up Tollgate payments. docs/guide.md shows how."""
 
 from .addresses import format_address, parse_address
+from .assets import Asset
 from .async_client import AsyncClient
 from .client import Absent, Client, Record, Status
 from .coins import choose_coins, pay, sweep_link
@@ -31,6 +32,7 @@ from .webhooks import Event, Webhook, verify_webhook
 
 __all__ = [
     "Absent",
+    "Asset",
     "AsyncClient",
     "BadHead",
     "BadWebhook",

@@ -16,6 +16,7 @@ from ._clock import Clock
 from ._gatherer import BATCH_BYTES, BATCH_PAYMENTS, Settle
 from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport, TryError, failure, unexpected
+from .assets import Asset
 from .coins import sweep_link
 from .errors import (
     BadHead,
@@ -110,13 +111,17 @@ class Client:
 
     @cached_property
     def ledger(self) -> Ledger:
-        """The identity of the ledger, which signing needs. It is cached, so a new issuer needs a new client."""
+        """The identity of the ledger, which signing needs. It is cached, so a new issuer or asset needs a new client."""
 
         def read(reply: Json) -> Ledger:
             match reply:
                 case {"id": str(ledger_id), "issuer": str(issuer)}:
                     current = reply.get("current_issuer")
-                    return Ledger(ledger_id, issuer, None if current == issuer else current)
+                    assets = (
+                        Asset(it["code"], it["decimals"], it["issuer"], it["redeemer"])
+                        for it in reply.get("assets", ())
+                    )
+                    return Ledger(ledger_id, issuer, None if current == issuer else current, tuple(assets))
             raise unexpected(reply)
 
         return self._look_up("/v1/ledger", read)
@@ -183,11 +188,12 @@ class Client:
         """The coin, if it is unspent. Given only an ID, the node reads the parent, which costs far more."""
         wanted = CoinId.parse(str(coin.id if isinstance(coin, Coin) else coin))
         query = f"?owner={coin.owner}&amount={coin.amount:d}" if isinstance(coin, Coin) else ""
+        query += f"&asset={coin.asset}" if isinstance(coin, Coin) and coin.asset else ""
 
         def read(reply: Json) -> Coin | Absent:
             match reply if reply.get("id") == str(wanted) else None:
                 case {"status": "unspent", "owner": str(owner), "amount": str(amount)}:
-                    return Coin(wanted, owner, int(amount))
+                    return Coin(wanted, owner, int(amount), reply.get("asset", ""))
                 case {"status": "spent_or_missing" | "not_found" as status}:
                     return Absent(status)
                 case {"status": "maybe_lost", "for_good": bool(for_good)}:

@@ -9,6 +9,7 @@ from typing import Protocol, Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .addresses import format_address
+from .assets import Asset
 
 _DOMAIN = b"tollgate/payment/v1"
 _INVOICE_DOMAIN = b"tollgate/invoice/v1"
@@ -23,6 +24,16 @@ class Ledger:
     """The founding issuer. Like the ID, it never changes."""
     current_issuer: str | None = field(default=None, compare=False)
     """Who signs mints and redemptions, if a rotation has replaced the founding issuer."""
+    assets: tuple[Asset, ...] = field(default=(), compare=False)
+
+    def authority(self, asset: str, *, redeems: bool) -> str:
+        """Who signs this asset's mints, or its redemptions."""
+        listed = next((it for it in self.assets if it.code == asset), None)
+        if listed and (asset or (redeems and listed.redeemer != listed.issuer)):
+            return listed.redeemer if redeems else listed.issuer
+        if asset:
+            raise ValueError(f"the ledger had no asset {asset} when it was asked")
+        return self.current_issuer or self.issuer
 
     def signed_message(self, digest: bytes) -> bytes:
         namespace = _DOMAIN + bytes.fromhex(self.id)

@@ -13,6 +13,7 @@ from typing import Self
 from . import _proofs
 from ._cached import cached_property
 from .addresses import format_address, is_weak, parse_address
+from .assets import check_asset, is_asset, show, sums
 from .errors import InvalidPayment
 from .keys import Ledger, SecretKey, Signer
 from .policy import Policy
@@ -23,7 +24,7 @@ MAX_REFERENCE_BYTES = 64
 MAX_AMOUNT = 2**64 - 1
 DEFAULT_LIFETIME_S = 300
 
-_VERSION = 1
+_KEY_BYTES, _ASSET_BYTES = 16, 8
 _HEADER = struct.Struct(">BBBBHHQI")
 _INPUT = struct.Struct(">32sH32sQ")
 _OUTPUT = struct.Struct(">32sQ")
@@ -70,14 +71,16 @@ class CoinId:
 class Output:
     owner: str
     amount: int
+    asset: str = ""
+    """A code such as `EUR`, or empty for the ledger's founding asset."""
 
     def __post_init__(self) -> None:
-        _check_holding(self.owner, self.amount)
+        _check_holding(self.owner, self.amount, self.asset)
 
     @classmethod
-    def to(cls, address: str, amount: int) -> Self:
+    def to(cls, address: str, amount: int, asset: str = "") -> Self:
         """Use this for any payee but yourself: an address has a checksum, and a bare key has none."""
-        return cls(parse_address(address), amount)
+        return cls(parse_address(address), amount, asset)
 
 
 @dataclass(frozen=True)
@@ -87,9 +90,10 @@ class Coin:
     id: CoinId
     owner: str
     amount: int
+    asset: str = ""
 
     def __post_init__(self) -> None:
-        _check_holding(self.owner, self.amount)
+        _check_holding(self.owner, self.amount, self.asset)
 
 
 @dataclass(frozen=True)
@@ -111,6 +115,8 @@ class Payment:
     reference: bytes = b""
     expiry: int = field(kw_only=True)
     """The last second, in Unix time, in which it may be accepted."""
+    key: bytes | None = field(default=None, kw_only=True)
+    """The 16 bytes by which the index knows a transfer. The ledger gives them no meaning."""
 
     @classmethod
     def transfer(
@@ -172,6 +178,8 @@ class Payment:
             raise InvalidPayment("malformed", "a nonce is from 0 to 2**64 - 1")
         if type(self.expiry) is not int or not 0 <= self.expiry < 2**32:
             raise InvalidPayment("malformed", "an expiry is a Unix time in whole seconds, below 2**32")
+        if self.key is not None and (len(self.key) != _KEY_BYTES or not any(self.key)):
+            raise InvalidPayment("malformed", f"a key has {_KEY_BYTES} bytes, which are not all zero")
         _check_sizes(len(self.reference), len(self.inputs), len(self.outputs))
         self._check_shape()
         self._check_amounts()
@@ -182,12 +190,18 @@ class Payment:
     def body(self) -> bytes:
         """The canonical encoding."""
         sizes = len(self.reference), len(self.inputs), len(self.outputs)
-        parts = [_HEADER.pack(_VERSION, self.kind, self.placement, *sizes, self.nonce, self.expiry)]
+        assets = [it.asset for side in (self.inputs, self.outputs) for it in side]
+        version = 2 if self.key or any(assets) else 1
+        parts = [_HEADER.pack(version, self.kind, self.placement, *sizes, self.nonce, self.expiry)]
         for coin in self.inputs:
             parent, owner = bytes.fromhex(coin.id.payment), bytes.fromhex(coin.owner)
             parts.append(_INPUT.pack(parent, coin.id.index, owner, coin.amount))
         parts += (_OUTPUT.pack(bytes.fromhex(output.owner), output.amount) for output in self.outputs)
-        return b"".join(parts) + self.reference
+        parts.append(self.reference)
+        if version == 2:
+            parts.append(self.key or bytes(_KEY_BYTES))
+            parts += (asset.encode().ljust(_ASSET_BYTES, b"\0") for asset in assets)
+        return b"".join(parts)
 
     @cached_property
     def digest(self) -> bytes:
@@ -201,19 +215,24 @@ class Payment:
     @cached_property
     def coins(self) -> tuple[Coin, ...]:
         """The coins that it creates, one for each output. They are known before it is sent."""
-        return tuple(Coin(CoinId(self.id, i), out.owner, out.amount) for i, out in enumerate(self.outputs))
+        return tuple(
+            Coin(CoinId(self.id, i), out.owner, out.amount, out.asset) for i, out in enumerate(self.outputs)
+        )
 
-    def paid_to(self, payee: str) -> int:
-        """What others pay to this public key. It is zero if the key owns an input, since its outputs are then change."""
+    def paid_to(self, payee: str, asset: str = "") -> int:
+        """What others pay to this public key, in one asset. It is zero if the key owns an input, since its outputs are then change."""
         check_hex(payee, "a public key")
         if any(coin.owner == payee for coin in self.inputs):
             return 0
-        return sum(output.amount for output in self.outputs if output.owner == payee)
+        return sums(output for output in self.outputs if output.owner == payee)[asset]
 
     def signers(self, ledger: Ledger) -> list[str]:
-        """Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed."""
+        """Who must sign, in order: each distinct owner as it first appears, then the asset's issuer or redeemer."""
         owners = list(dict.fromkeys(coin.owner for coin in self.inputs))
-        return owners if self.kind == Kind.TRANSFER else [*owners, ledger.current_issuer or ledger.issuer]
+        if self.kind == Kind.TRANSFER:
+            return owners
+        asset = (self.inputs or self.outputs)[0].asset
+        return [*owners, ledger.authority(asset, redeems=self.kind == Kind.REDEEM)]
 
     def message(self, ledger: Ledger) -> bytes:
         """The bytes that each signer signs."""
@@ -261,6 +280,8 @@ class Payment:
             raise InvalidPayment("no_inputs", "there are no inputs")
         if self.kind != Kind.REDEEM and not self.outputs:
             raise InvalidPayment("no_outputs", "there are no outputs")
+        if self.kind != Kind.TRANSFER and len({*sums(self.inputs), *sums(self.outputs)}) > 1:
+            raise InvalidPayment("mixed_assets", "a mint or a redemption has one asset")
         first_positions: dict[CoinId, int] = {}
         for position, coin in enumerate(self.inputs):
             if first_positions.setdefault(coin.id, position) != position:
@@ -270,11 +291,14 @@ class Payment:
         inputs, outputs = [coin.amount for coin in self.inputs], [output.amount for output in self.outputs]
         if 0 in inputs or 0 in outputs:
             raise InvalidPayment("zero_amount", "an amount is zero", inputs.index(0) if 0 in inputs else None)
-        spent, created = sum(inputs), sum(outputs)
-        if max(spent, created) > MAX_AMOUNT:
+        spent, created = sums(self.inputs), sums(self.outputs)
+        if max(*spent.values(), *created.values(), 0) > MAX_AMOUNT:
             raise InvalidPayment("overflow", f"the amounts add up to more than {MAX_AMOUNT}")
-        if not {Kind.TRANSFER: spent == created, Kind.MINT: True, Kind.REDEEM: spent > created}[self.kind]:
-            raise InvalidPayment("unbalanced", f"the inputs add up to {spent} and the outputs to {created}")
+        for asset in {*spent, *created} if self.kind != Kind.MINT else ():
+            taken, given = spent[asset], created[asset]
+            if taken != given if self.kind == Kind.TRANSFER else taken <= given:
+                why = f"the inputs add up to {show(taken, asset)} and the outputs to {show(given, asset)}"
+                raise InvalidPayment("unbalanced", why)
 
 
 @dataclass(frozen=True)
@@ -327,8 +351,9 @@ def _or_random(nonce: int | None, expiry: int | None, bits: int = 64) -> int:
     return secrets.randbits(bits) if nonce is None else nonce
 
 
-def _check_holding(owner: str, amount: int) -> None:
+def _check_holding(owner: str, amount: int, asset: str) -> None:
     check_hex(owner, "a public key")
+    check_asset(asset)
     if type(amount) is not int or amount < 0:
         raise ValueError("an amount is a positive int, in minor units")
 
@@ -347,7 +372,7 @@ def _decode_body(data: bytes) -> Payment:
         raise InvalidPayment("malformed", "the payment is cut short")
     header = _HEADER.unpack_from(data)
     version, kind, placement, reference_bytes, input_count, output_count, nonce, expiry = header
-    if version != _VERSION:
+    if version not in (1, 2):
         raise InvalidPayment("unsupported_version", f"encoding version {version} is not supported")
     if kind > max(Kind) or placement > max(Placement):
         raise InvalidPayment("malformed", "the kind or the placement is unknown")
@@ -355,16 +380,35 @@ def _decode_body(data: bytes) -> Payment:
 
     outputs_at = _HEADER.size + input_count * _INPUT.size
     reference_at = outputs_at + output_count * _OUTPUT.size
-    if len(data) < reference_at + reference_bytes:
+    key_at, count = reference_at + reference_bytes, input_count + output_count
+    end = key_at + (_KEY_BYTES + count * _ASSET_BYTES) * (version == 2)
+    if len(data) < end:
         raise InvalidPayment("malformed", "the payment is cut short")
+    key, assets = _decode_extension(data[key_at:end]) if version == 2 else (None, [""] * count)
     inputs = _INPUT.iter_unpack(data[_HEADER.size : outputs_at])
     outputs = _OUTPUT.iter_unpack(data[outputs_at:reference_at])
     return Payment(
         Kind(kind),
         Placement(placement),
-        tuple(Coin(CoinId(parent.hex(), i), owner.hex(), amount) for parent, i, owner, amount in inputs),
-        tuple(Output(owner.hex(), amount) for owner, amount in outputs),
+        tuple(
+            Coin(CoinId(parent.hex(), i), owner.hex(), amount, asset)
+            for (parent, i, owner, amount), asset in zip(inputs, assets)
+        ),
+        tuple(
+            Output(owner.hex(), amount, asset)
+            for (owner, amount), asset in zip(outputs, assets[input_count:])
+        ),
         nonce,
-        data[reference_at : reference_at + reference_bytes],
+        data[reference_at:key_at],
         expiry=expiry,
+        key=key,
     )
+
+
+def _decode_extension(data: bytes) -> tuple[bytes | None, list[str]]:
+    """What version 2 adds: the key, and the asset of each input and output."""
+    key, starts = data[:_KEY_BYTES], range(_KEY_BYTES, len(data), _ASSET_BYTES)
+    assets = [data[start : start + _ASSET_BYTES].rstrip(b"\0").decode("latin-1") for start in starts]
+    if not any(data) or not all(map(is_asset, assets)):
+        raise InvalidPayment("malformed", "an asset is malformed, or the payment needs no version 2")
+    return key if any(key) else None, assets
