@@ -2,6 +2,7 @@ package tollgate
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -19,12 +20,13 @@ const indexWaitsFor = 10 * time.Second
 const askAgainAfter = 2 * time.Second
 
 // Index asks `tollgate index` about owners' money. It retries as [Client] does, and is safe for concurrent use.
-// Each answer counts every payment that was accepted before the call. The token needs the scope `feed`.
+// Each answer is about the founding asset, or that of [Index.Of], and counts every payment that was accepted before the call. The token needs the scope `feed`.
 type Index struct {
 	// Waits for invoices never hold up questions.
 	questions, waits *transport
 	// How many calls want to wait at the index. Those for which there is no place ask now and then instead.
-	waiting atomic.Int32
+	waiting *atomic.Int32
+	asset   Asset
 }
 
 // Entry is what an accepted payment means to one owner. At most one of Received and Sent is above zero.
@@ -37,6 +39,10 @@ type Entry struct {
 	Reference []byte
 	// Counterparties are the addresses of the first four payers or payees.
 	Counterparties []string
+	// An exchange is one entry in each asset.
+	Asset Asset
+	// IsExchange says that the owner also paid in another asset.
+	IsExchange bool
 }
 
 // NewIndex connects to config.IndexURLs when it is first used.
@@ -47,7 +53,25 @@ func NewIndex(config Config) (*Index, error) {
 		return nil, err
 	}
 	waits, err := newTransport(config, indexWaitsFor+answerWithin)
-	return &Index{questions: questions, waits: waits}, err
+	return &Index{questions: questions, waits: waits, waiting: new(atomic.Int32)}, err
+}
+
+// Of gives the same index, for balances, coins and histories in another asset.
+func (x *Index) Of(asset Asset) *Index {
+	return &Index{x.questions, x.waits, x.waiting, asset}
+}
+
+// get asks about an owner's money in the index's asset.
+func (x *Index) get(ctx context.Context, t *transport, owner Owner, route string, reply any) error {
+	var raw json.RawMessage
+	if err := t.get(ctx, ownerPath(owner, route+x.asset.parameter()), &raw); err != nil {
+		return err
+	}
+	var about struct{ Asset Asset }
+	if err := json.Unmarshal(raw, &about); err != nil || about.Asset != x.asset {
+		return errMisfit
+	}
+	return json.Unmarshal(raw, reply)
 }
 
 // Close closes the idle connections.
@@ -59,7 +83,7 @@ func (x *Index) Close() {
 // Balance is the sum of the owner's unspent coins, which may exceed 2^64.
 func (x *Index) Balance(ctx context.Context, owner Owner) (*big.Int, error) {
 	var reply struct{ Balance string }
-	if err := x.questions.get(ctx, ownerPath(owner, "balance?wait_for=now"), &reply); err != nil {
+	if err := x.get(ctx, x.questions, owner, "balance?wait_for=now", &reply); err != nil {
 		return nil, err
 	}
 	if balance, ok := new(big.Int).SetString(reply.Balance, 10); ok {
@@ -68,13 +92,34 @@ func (x *Index) Balance(ctx context.Context, owner Owner) (*big.Int, error) {
 	return nil, errMisfit
 }
 
+// Balances has the balance in each asset that the owner has ever held.
+func (x *Index) Balances(ctx context.Context, owner Owner) (map[Asset]*big.Int, error) {
+	var reply struct {
+		Balances []struct {
+			Asset   Asset
+			Balance string
+		}
+	}
+	if err := x.questions.get(ctx, ownerPath(owner, "balances?wait_for=now"), &reply); err != nil {
+		return nil, err
+	}
+	balances, fits := map[Asset]*big.Int{}, reply.Balances != nil
+	for i := 0; fits && i < len(reply.Balances); i++ {
+		balances[reply.Balances[i].Asset], fits = new(big.Int).SetString(reply.Balances[i].Balance, 10)
+	}
+	if !fits {
+		return nil, errMisfit
+	}
+	return balances, nil
+}
+
 // CoinsFor gives few unspent coins that cover the amount, or [ErrInsufficientFunds]. Asking reserves nothing.
 func (x *Index) CoinsFor(ctx context.Context, owner Owner, amount uint64) ([]Coin, error) {
 	var reply struct {
 		Coins    []Coin
 		IsEnough *bool `json:"is_enough"`
 	}
-	switch err := x.questions.get(ctx, ownerPath(owner, fmt.Sprintf("coins?wait_for=now&amount=%d", amount)), &reply); {
+	switch err := x.get(ctx, x.questions, owner, fmt.Sprintf("coins?wait_for=now&amount=%d", amount), &reply); {
 	case err != nil:
 		return nil, err
 	case reply.IsEnough == nil:
@@ -83,7 +128,7 @@ func (x *Index) CoinsFor(ctx context.Context, owner Owner, amount uint64) ([]Coi
 		return nil, ErrInsufficientFunds
 	}
 	for i := range reply.Coins {
-		reply.Coins[i].Owner = owner
+		reply.Coins[i].Owner, reply.Coins[i].Asset = owner, x.asset
 	}
 	return reply.Coins, nil
 }
@@ -99,7 +144,7 @@ func (x *Index) HistorySince(ctx context.Context, owner Owner, since time.Time) 
 	query := url.Values{"wait_for": {"now"}, "from": {strconv.FormatInt(max(0, since.UnixMicro()), 10)}}
 	return func(yield func(Entry, error) bool) {
 		visit := func(entry Entry) bool { return yield(entry, nil) }
-		if _, err := visitEntries(ctx, x.questions, owner, query, visit); err != nil {
+		if _, err := x.visitEntries(ctx, x.questions, owner, query, visit); err != nil {
 			yield(Entry{}, err)
 		}
 	}
@@ -131,8 +176,8 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 		}
 		// The first answer comes at once, so that even a short wait learns where the index began.
 		query.Set("wait_for_match", strconv.FormatBool(hasPlace && query.Has("from")))
-		seen, err := visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
-			if string(entry.Reference) == request.Reference && entry.Change == 0 && entry.Received >= max(1, request.Amount) {
+		seen, err := x.Of(request.Asset).visitEntries(ctx, transport, request.Payee, query, func(entry Entry) bool {
+			if string(entry.Reference) == request.Reference && entry.Change == 0 && !entry.IsExchange && entry.Received >= max(1, request.Amount) {
 				paid = &entry
 			}
 			return paid == nil
@@ -164,7 +209,7 @@ type span struct {
 }
 
 // visitEntries returns the last page's span, if it gets there.
-func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Values, visit func(Entry) bool) (span, error) {
+func (x *Index) visitEntries(ctx context.Context, t *transport, owner Owner, query url.Values, visit func(Entry) bool) (span, error) {
 	query = maps.Clone(query)
 	for {
 		var page struct {
@@ -174,18 +219,19 @@ func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Valu
 				Received, Sent, Change uint64   `json:",string"`
 				Reference              hexBytes `json:"reference_hex"`
 				Counterparties         []string
+				IsExchange             bool `json:"is_exchange"`
 			}
 			NextCursor string `json:"next_cursor"`
 			span
 		}
-		if err := t.get(ctx, ownerPath(owner, "payments?order=oldest&limit=1000&"+query.Encode()), &page); err != nil {
+		if err := x.get(ctx, t, owner, "payments?order=oldest&limit=1000&"+query.Encode(), &page); err != nil {
 			return span{}, err
 		}
 		if page.Payments == nil {
 			return span{}, errMisfit
 		}
 		for _, p := range page.Payments {
-			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties}) {
+			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties, x.asset, p.IsExchange}) {
 				return span{}, nil
 			}
 		}

@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { ofAsset, show } from "./assets.js";
 import type { Coin, Kind } from "./encoding.js";
 import { ApiError, InsufficientFundsError, MaybePaidEarlierError, UnavailableError } from "./errors.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
@@ -25,6 +26,10 @@ export interface Entry {
   reference: Uint8Array;
   /** The addresses of the first four payers or payees. */
   counterparties: string[];
+  /** Absent for the founding asset. An exchange is one entry in each asset. */
+  asset?: string;
+  /** Set if the owner also paid in another asset. */
+  isExchange?: true;
 }
 
 /** A URL that is told of an owner's payments. Its calls need a token that was issued for the owner, or an admin's. */
@@ -35,9 +40,13 @@ export interface Webhook {
   trouble: string | null;
 }
 
+/** An answer is about one asset, by default the founding one. */
+type AssetOptions = CallOptions & { asset?: string };
 type Query = Record<string, string>;
-type EntryJson = Pick<Entry, "id" | "kind" | "counterparties"> &
-  Record<"timestamp_us" | "received" | "sent" | "change" | "reference_hex", string>;
+type EntryJson = Pick<Entry, "id" | "kind" | "counterparties" | "asset"> & { is_exchange?: boolean } & Record<
+    "timestamp_us" | "received" | "sent" | "change" | "reference_hex",
+    string
+  >;
 
 /** Knows owners' money. Each answer counts every payment that was accepted before the call. The token needs the scope `feed`. */
 export class Index {
@@ -53,14 +62,22 @@ export class Index {
     this.#waits = new Transport(resolved, INDEX_WAITS_MS + ANSWER_WITHIN_MS);
   }
 
-  async balance(address: string, options: CallOptions = {}): Promise<bigint> {
+  async balance(address: string, options: AssetOptions = {}): Promise<bigint> {
     return BigInt(
       (await ask<{ balance: string }>(this.#questions, address, "balance", { wait_for: "now" }, options)).balance,
     );
   }
 
+  /** The balance in each asset that the owner has ever held. The founding asset's code is empty. */
+  async balances(address: string, options: CallOptions = {}): Promise<Map<string, bigint>> {
+    type Reply = { balances: { asset?: string; balance: string }[] };
+    const path = pathOf(address, "balances?wait_for=now");
+    const { balances } = (await this.#questions.persist(options, (send) => send(path))) as Reply;
+    return new Map(balances.map(({ asset = "", balance }) => [asset, BigInt(balance)]));
+  }
+
   /** Gives few unspent coins that cover the amount, or throws `InsufficientFundsError`. Asking reserves nothing. */
-  async coinsFor(address: string, amount: bigint, options: CallOptions = {}): Promise<Coin[]> {
+  async coinsFor(address: string, amount: bigint, options: AssetOptions = {}): Promise<Coin[]> {
     type Reply = { coins: { coin: string; amount: string }[]; total: string; is_enough: boolean };
     const reply = await ask<Reply>(
       this.#questions,
@@ -70,16 +87,23 @@ export class Index {
       options,
     );
     if (!reply.is_enough)
-      throw new InsufficientFundsError(`${amount} is needed, and the largest coins give ${reply.total}`);
+      throw new InsufficientFundsError(
+        `${show(amount, options.asset)} is needed, and the largest coins give ${reply.total}`,
+      );
     const owner = toOwner(address);
-    return reply.coins.map(({ coin, amount }) => ({ id: coin, owner, amount: BigInt(amount) }));
+    return reply.coins.map(({ coin, amount }) => ({
+      id: coin,
+      owner,
+      amount: BigInt(amount),
+      ...ofAsset(options.asset),
+    }));
   }
 
   /**
    * The owner's payments, oldest first. It fetches them as they are needed. An index that began from an export refuses
    * with `before_start`, unless `sinceUs`, in Unix microseconds, is later than that.
    */
-  async *history(address: string, options: CallOptions & { sinceUs?: bigint } = {}): AsyncGenerator<Entry> {
+  async *history(address: string, options: AssetOptions & { sinceUs?: bigint } = {}): AsyncGenerator<Entry> {
     const query = { wait_for: "now", from: String(options.sinceUs ?? 0) };
     for await (const page of pages(this.#questions, address, query, options)) yield* page.payments.map(readEntry);
   }
@@ -89,7 +113,7 @@ export class Index {
    * delivered. If the wait ends first, and the index began from an export, it throws `MaybePaidEarlierError`.
    */
   async waitForInvoice(
-    { ledger, address, amount = 1n, reference }: PaymentRequest,
+    { ledger, address, amount = 1n, asset, reference }: PaymentRequest,
     options: CallOptions = {},
   ): Promise<Entry> {
     const about = (await this.#questions.persist(options, (send) => send("/v1/index?any_database=true"))) as {
@@ -97,7 +121,10 @@ export class Index {
     };
     if (about.ledger !== ledger) throw new TypeError(`the request is for another ledger, ${ledger}`);
     const settles = (it: Entry) =>
-      Buffer.from(reference).equals(it.reference) && it.change === 0n && it.received >= (amount || 1n);
+      Buffer.from(reference).equals(it.reference) &&
+      it.change === 0n &&
+      !it.isExchange &&
+      it.received >= (amount || 1n);
     const query: Query = { reference };
     let startUs = 0n;
     for (;;) {
@@ -105,7 +132,10 @@ export class Index {
       // The first answer comes at once, so that even a short wait learns where the index began.
       query.wait_for_match = String(hasPlace && "from" in query);
       try {
-        for await (const page of pages(hasPlace ? this.#waits : this.#questions, address, query, options)) {
+        for await (const page of pages(hasPlace ? this.#waits : this.#questions, address, query, {
+          ...options,
+          asset,
+        })) {
           const paid = page.payments.map(readEntry).find(settles);
           if (paid) return paid;
           startUs = BigInt(page.start_us ?? 0);
@@ -169,7 +199,7 @@ function revisionOf(list: unknown): string {
   return `?revision=${(list as { revision?: number }).revision ?? 0}`;
 }
 
-async function* pages(transport: Transport, address: string, first: Query, options: CallOptions) {
+async function* pages(transport: Transport, address: string, first: Query, options: AssetOptions) {
   const query: Query = { ...first, order: "oldest", limit: "1000" };
   for (;;) {
     const page = await ask<{ payments: EntryJson[]; next_cursor: string | null; start_us?: string }>(
@@ -187,11 +217,11 @@ async function* pages(transport: Transport, address: string, first: Query, optio
   }
 }
 
-function ask<Reply>(transport: Transport, address: string, route: string, query: Query, options: CallOptions) {
-  const path = `${pathOf(address, route)}?${new URLSearchParams(query).toString()}`;
+function ask<Reply>(transport: Transport, address: string, route: string, query: Query, options: AssetOptions) {
+  const path = `${pathOf(address, route)}?${new URLSearchParams({ ...query, ...ofAsset(options.asset) }).toString()}`;
   return transport.persist(options, async (send) => {
-    const reply = (await send(path)) as Reply & { complete_until_us: string };
-    if (!reply.complete_until_us) throw misfit();
+    const reply = (await send(path)) as Reply & { complete_until_us: string; asset?: string };
+    if (!reply.complete_until_us || (reply.asset ?? "") !== (options.asset ?? "")) throw misfit();
     return reply;
   });
 }
@@ -205,6 +235,8 @@ function readEntry({
   sent,
   change,
   reference_hex,
+  asset,
+  is_exchange,
 }: EntryJson): Entry {
   const amounts = { received: BigInt(received), sent: BigInt(sent), change: BigInt(change) };
   return {
@@ -214,5 +246,7 @@ function readEntry({
     ...amounts,
     reference: Buffer.from(reference_hex, "hex"),
     counterparties,
+    ...ofAsset(asset),
+    ...(is_exchange && { isExchange: true }),
   };
 }

@@ -53,11 +53,14 @@ impl Connection {
         Ok(self.ledger_info().await?.try_into()?)
     }
 
-    /// A node of a release without rotations names only the founding issuer.
+    /// Who mints the founding asset now.
     pub async fn issuer(&self) -> Result<tollgate_payment::PublicKey, ConnectionError> {
-        let info = self.ledger_info().await?;
-        let issuer = if info.current_issuer.is_empty() { &info.issuer } else { &info.current_issuer }.clone();
-        Ok(Ledger::try_from(v1::LedgerInfo { issuer, ..info })?.issuer)
+        Ok(self.assets().await?[0].issuer)
+    }
+
+    /// The founding asset, and then the registered ones.
+    pub async fn assets(&self) -> Result<Vec<tollgate_payment::AssetInfo>, ConnectionError> {
+        Ok(self.ledger_info().await?.assets()?)
     }
 
     /// The node's clock, in Unix seconds.

@@ -1,9 +1,9 @@
-//! Finding out who may mint.
+//! Finding out who may mint and redeem.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tollgate_payment::PublicKey;
+use tollgate_payment::{Asset, AssetInfo, PaymentKind, PublicKey};
 
 use crate::{Client, Connection, Error};
 
@@ -11,18 +11,36 @@ use crate::{Client, Connection, Error};
 const NEWS_WITHIN: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Who signs mints and redemptions now, as far as one node has heard.
+    /// The founding asset and then the registered ones, as far as one node has heard.
+    pub async fn assets(&self) -> Result<Vec<AssetInfo>, Error> {
+        self.persist(|at| async move { Ok(Connection::open(self.endpoint(at)).await?.assets().await?) }).await
+    }
+
+    /// Who signs mints of the founding asset now, as far as one node has heard.
     pub async fn issuer(&self) -> Result<PublicKey, Error> {
-        self.persist(|at| async move { Ok(Connection::open(self.endpoint(at)).await?.issuer().await?) }).await
+        Ok(self.assets().await?[0].issuer)
     }
 
     /// The same, but a node that names another than `expected` is given time to hear of a rotation.
     pub async fn issuer_expecting(&self, expected: PublicKey) -> Result<PublicKey, Error> {
+        let issuer = self.authority_expecting(Asset::FOUNDING, PaymentKind::Mint, expected).await?;
+        issuer.ok_or_else(|| Error::Unavailable("the node lists no founding asset".into()))
+    }
+
+    /// Who signs this asset's mints or redemptions, or `None` if it is not registered. A node that does not name `expected`
+    /// is given time to hear of a rotation.
+    pub async fn authority_expecting(
+        &self,
+        asset: Asset,
+        kind: PaymentKind,
+        expected: PublicKey,
+    ) -> Result<Option<PublicKey>, Error> {
         let deadline = Instant::now() + NEWS_WITHIN;
         loop {
-            let issuer = self.issuer().await?;
-            if issuer == expected || Instant::now() >= deadline {
-                return Ok(issuer);
+            let listed = self.assets().await?.into_iter().find(|it| it.asset == asset);
+            let authority = listed.map(|it| if kind == PaymentKind::Redeem { it.redeemer } else { it.issuer });
+            if authority == Some(expected) || Instant::now() >= deadline {
+                return Ok(authority);
             }
             sleep(NEWS_WITHIN / 10).await;
         }

@@ -72,7 +72,7 @@ pub enum SweepError {
 /// The link that adds `receipt` to `head`.
 pub fn sweep_link(head: Input, receipt: Input, expiry: Expiry) -> Result<Payment, InvalidPayment> {
     let total = head.amount.get().checked_add(receipt.amount.get()).and_then(Amount::new);
-    let output = Output::new(head.owner, total.ok_or(InvalidPayment::Overflow)?);
+    let output = Output::new(head.owner, total.ok_or(InvalidPayment::Overflow)?).of(head.asset);
     Draft::repeatable_transfer(vec![head, receipt], vec![output]).expiring(expiry).seal()
 }
 

@@ -28,6 +28,10 @@ class Entry:
     """The owner's coins that the payment made. They may have been spent since."""
     balance: int | None
     """The owner's balance after it. A webhook has none."""
+    asset: str = ""
+    """Of all its amounts. An exchange is one entry in each asset."""
+    is_exchange: bool = False
+    """Whether the owner also paid in another asset."""
 
     @classmethod
     def from_json(cls, address: str, fields: Json) -> Self:
@@ -41,20 +45,23 @@ class Entry:
             int(fields["change"]),
             bytes.fromhex(fields["reference_hex"]),
             tuple(fields["counterparties"]),
-            tuple(read_coins(address, fields["coins"])),
+            tuple(read_coins(address, fields["coins"], fields.get("asset", ""))),
             int(fields["balance"]) if "balance" in fields else None,
+            fields.get("asset", ""),
+            fields.get("is_exchange", False),
         )
 
     def settles(self, request: PaymentRequest) -> bool:
-        """Whether it is others' money for the request's address, has its reference, and is enough."""
+        """Whether it is others' money for the request's address, has its reference and asset, and is enough."""
         return (
             parse_address(self.address) == parse_address(request.address)
             and self.reference == request.reference.encode()
-            and self.change == 0
+            and self.asset == request.asset
+            and not (self.change or self.is_exchange)
             and self.received >= (request.amount or 1)
         )
 
 
-def read_coins(address: str, coins: list[Json]) -> list[Coin]:
+def read_coins(address: str, coins: list[Json], asset: str) -> list[Coin]:
     owner = parse_address(address)
-    return [Coin(CoinId.parse(coin["coin"]), owner, int(coin["amount"])) for coin in coins]
+    return [Coin(CoinId.parse(coin["coin"]), owner, int(coin["amount"]), asset) for coin in coins]

@@ -13,6 +13,7 @@ from ._cached import cached_property
 from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport
 from .addresses import parse_address
+from .assets import show
 from .coins import choose_coins
 from .entries import Entry, read_coins
 from .errors import InsufficientFunds, MaybePaidEarlier, RequestError, Unavailable
@@ -31,7 +32,8 @@ class Index:
     """Retries and fails over as `Client` does. Each answer counts every payment that was acked before the call.
 
     `urls` defaults to TOLLGATE_INDEX, or else to the index of `tollgate up`. The token needs the `feed` scope for the
-    addresses that it asks about. A time is a date in UTC, an RFC 3339 time or Unix microseconds.
+    addresses that it asks about. An answer is about one `asset`, by default the founding one.
+    A time is a date in UTC, an RFC 3339 time or Unix microseconds.
     """
 
     def __init__(
@@ -62,19 +64,26 @@ class Index:
     def ledger_id(self) -> str:
         return str(self._ask("/v1/index?any_database=true")["ledger"])
 
-    def balance(self, address: str, *, at: str | int | None = None) -> int:
+    def balance(self, address: str, *, at: str | int | None = None, asset: str = "") -> int:
         """Now, or after the payments up to and including `at`."""
-        return int(self._get(address, "balance", {"at": at, "wait_for": "now"})["balance"])
+        return int(self._get(address, "balance", {"at": at, "asset": asset, "wait_for": "now"})["balance"])
 
-    def coins(self, address: str, *, amount: int | None = None) -> list[Coin]:
+    def balances(self, address: str) -> dict[str, int]:
+        """The balance in each asset that the owner has ever held."""
+        found = self._get(address, "balances", {"wait_for": "now"})["balances"]
+        return {it.get("asset", ""): int(it["balance"]) for it in found}
+
+    def coins(self, address: str, *, amount: int | None = None, asset: str = "") -> list[Coin]:
         """All the unspent coins, largest first, or few that cover `amount`. Asking reserves nothing."""
         if amount is None:
-            pages = self._pages(address, "coins", {"wait_for": "now"})
-            return [coin for page in pages for coin in read_coins(address, page["coins"])]
-        few = self._get(address, "coins", {"amount": amount, "wait_for": "now"})
+            pages = self._pages(address, "coins", {"asset": asset, "wait_for": "now"})
+            return [coin for page in pages for coin in read_coins(address, page["coins"], asset)]
+        few = self._get(address, "coins", {"amount": amount, "asset": asset, "wait_for": "now"})
         if not few["is_enough"]:
-            raise InsufficientFunds(f"{amount} is needed, and the largest coins give only {few['total']}")
-        return read_coins(address, few["coins"])
+            raise InsufficientFunds(
+                f"{show(amount, asset)} is needed, and the largest coins give only {few['total']}"
+            )
+        return read_coins(address, few["coins"], asset)
 
     def history(
         self,
@@ -84,12 +93,13 @@ class Index:
         before: str | int | None = None,
         reference: bytes | None = None,
         newest_first: bool = False,
+        asset: str = "",
     ) -> Iterator[Entry]:
         """The owner's payments. It fetches them as they are needed.
 
         An index that began from an export raises `RequestError`, unless `since` is later than that.
         """
-        return self._entries(address, since or 0, before, reference, newest_first)
+        return self._entries(address, since or 0, before, reference, newest_first, asset)
 
     def _entries(
         self,
@@ -98,9 +108,11 @@ class Index:
         before: str | int | None = None,
         reference: bytes | None = None,
         newest_first: bool = False,
+        asset: str = "",
     ) -> Iterator[Entry]:
         """Without `since`, they begin where the index does."""
         query = {
+            "asset": asset,
             "from": since,
             "to": before,
             "reference_hex": None if reference is None else reference.hex(),
@@ -119,7 +131,7 @@ class Index:
         if request.ledger != self.ledger_id:
             raise ValueError(f"the request is for another ledger, {request.ledger}")
         deadline = time.monotonic() + timeout_s
-        query: Json = {"reference": request.reference, "order": "oldest"}
+        query: Json = {"reference": request.reference, "asset": request.asset, "order": "oldest"}
         poll: Json = {"wait_for_match": "true"}
         while True:
             poll["timeout_s"] = math.ceil(min(self._poll_s, deadline - time.monotonic()))
@@ -246,7 +258,13 @@ class Index:
 
     def _get(self, address: str, route: str, query: Json) -> Json:
         given = {name: value for name, value in query.items() if value is not None}
-        return self._ask(f"{_path(address, route)}?{urlencode(given)}")
+        asset = given.pop("asset", "")
+        reply = self._ask(
+            f"{_path(address, route)}?{urlencode(given | {'asset': asset} if asset else given)}"
+        )
+        if reply.get("asset", "") != asset:
+            raise RequestError("the index knows no assets, so upgrade it")
+        return reply
 
     def _ask(self, path: str) -> Json:
         return self._transport.persist(lambda send: send(path, None), Unavailable)

@@ -30,7 +30,7 @@ class Event:
     """Each comes at least once, in no order."""
 
     type: str
-    """`payment.received`, `payment.sent` or `ledger.restored`."""
+    """`payment.received`, `payment.sent` or `ledger.restored`. Other assets than the founding one have `asset.received` and `asset.sent`."""
     address: str
     payment: Entry | None
     cut_us: int | None

@@ -1,12 +1,13 @@
 //! A client of `tollgate index`, which knows each owner's money. docs/balances.md describes its API.
 //!
 //! A balance or a list counts every payment that was acked before the call. Every request is safe to repeat, so it is made
-//! again until the deadline.
+//! again until the deadline. An answer is about one asset: the founding one, or that of [`Index::of`].
 
 mod replies;
 mod times;
 mod webhook;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
@@ -15,11 +16,11 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use thiserror::Error;
 use tokio::time::{Instant, sleep};
-use tollgate_payment::{Address, Amount, Input, LedgerId, PaymentId, PaymentRequest};
+use tollgate_payment::{Address, Amount, Asset, Input, LedgerId, PaymentId, PaymentRequest};
 
 pub(crate) use self::replies::Extent;
 pub use self::replies::{Balance, Entry, ListedWebhook, OwnCoin, Webhook, Whole};
-use self::replies::{CoinPage, EntryPage, Paged, WebhookList};
+use self::replies::{BalanceList, CoinPage, EntryPage, InAsset, Paged, WebhookList};
 pub use self::times::read_time;
 pub use self::webhook::{BadWebhook, Event};
 use crate::{ConnectionError, Endpoint, Timeouts};
@@ -44,6 +45,8 @@ pub enum IndexError {
     Refused { code: String, message: String },
     #[error("the index is of another ledger, {0}")]
     OtherLedger(LedgerId),
+    #[error("the index knows no assets, so upgrade it")]
+    NoAssets,
     #[error("the index began after that payment, so it may lack its refunds")]
     BeganLater,
     /// Only the caller knows whether its request is newer than this timestamp, and so is unpaid.
@@ -73,6 +76,7 @@ pub struct Index {
     endpoint: Endpoint,
     http: reqwest::Client,
     deadline: Duration,
+    asset: Asset,
 }
 
 /// The reference that marks a refund of this payment. A whole ID would not fit.
@@ -84,7 +88,12 @@ impl Index {
     /// The token needs the `feed` scope for the owners that it asks about.
     pub fn new(endpoint: Endpoint) -> Result<Self, IndexError> {
         let http = endpoint.http()?.redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { endpoint, http, deadline: Timeouts::default().deadline })
+        Ok(Self { endpoint, http, deadline: Timeouts::default().deadline, asset: Asset::FOUNDING })
+    }
+
+    /// The same index, for balances, coins and histories in this asset.
+    pub fn of(&self, asset: Asset) -> Self {
+        Self { asset, ..self.clone() }
     }
 
     /// The time limit for one request, with all its retries.
@@ -106,16 +115,22 @@ impl Index {
         self.get(owner, "balance", &fresh()).await
     }
 
+    /// The balance in each asset that the owner has ever held.
+    pub async fn balances(&self, owner: Address) -> Result<BTreeMap<Asset, u128>, IndexError> {
+        let list: BalanceList = self.ask(|| self.http.get(self.url(owner, "balances?wait_for=now"))).await?;
+        Ok(list.balances.into_iter().map(|it| (it.asset, it.reply.balance.0)).collect())
+    }
+
     /// Few of the owner's coins that cover `amount`, or else its largest. Asking reserves nothing.
     pub async fn coins_for(&self, owner: Address, amount: Amount) -> Result<Vec<Input>, IndexError> {
         let query = [fresh(), vec![("amount", amount.to_string())]].concat();
-        Ok(self.get::<CoinPage>(owner, "coins", &query).await?.inputs(owner))
+        Ok(self.get::<CoinPage>(owner, "coins", &query).await?.inputs(owner, self.asset))
     }
 
     /// All the owner's coins, largest first.
     pub async fn coins(&self, owner: Address) -> Result<Vec<Input>, IndexError> {
         self.pages_of::<CoinPage>(owner, "coins", first_page())
-            .map_ok(|it| it.inputs(owner))
+            .map_ok(|it| it.inputs(owner, self.asset))
             .try_concat()
             .await
     }
@@ -155,6 +170,7 @@ impl Index {
     ) -> Result<Option<Entry>, IndexError> {
         let (started, mut from, mut start_us) = (Instant::now(), None, 0);
         self.check_ledger(request.ledger()).await?;
+        let index = self.of(request.asset());
         loop {
             let wait_s = timeout.saturating_sub(started.elapsed()).min(POLL).as_secs_f64().ceil();
             let is_last = wait_s == 0.0;
@@ -166,7 +182,7 @@ impl Index {
                 query.extend([("wait_for_match", "true".into()), ("timeout_s", wait_s.to_string())]);
                 query.extend(from.take());
             }
-            let mut pages = std::pin::pin!(self.pages(request.address(), query));
+            let mut pages = std::pin::pin!(index.pages(request.address(), query));
             while let Some(page) = pages.try_next().await? {
                 if let Some(entry) = page.payments.into_iter().find(|it| it.settles(request)) {
                     return Ok(Some(entry));
@@ -205,7 +221,7 @@ impl Index {
     }
 
     pub async fn webhooks(&self, owner: Address) -> Result<Vec<ListedWebhook>, IndexError> {
-        Ok(self.get::<WebhookList>(owner, "webhooks", &Vec::new()).await?.webhooks)
+        Ok(self.ask::<WebhookList>(|| self.http.get(self.url(owner, "webhooks"))).await?.webhooks)
     }
 
     /// Removes a webhook, with all that it has yet to be sent. It succeeds if the webhook is gone already.
@@ -261,9 +277,11 @@ impl Index {
         route: &str,
         query: &Query,
     ) -> Result<T, IndexError> {
-        let url = Url::parse_with_params(&self.url(owner, route), query)
+        let asset = (!self.asset.is_founding()).then(|| ("asset", self.asset.to_string()));
+        let url = Url::parse_with_params(&self.url(owner, route), query.iter().chain(&asset))
             .map_err(|error| IndexError::Unavailable(self.endpoint.to_string(), error.to_string()))?;
-        self.ask(|| self.http.get(url.clone())).await
+        let InAsset { asset, reply } = self.ask(|| self.http.get(url.clone())).await?;
+        if asset == self.asset { Ok(reply) } else { Err(IndexError::NoAssets) }
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {

@@ -3,7 +3,7 @@
 use std::num::ParseIntError;
 
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Address, Amount, CoinId, Input, PaymentId, PaymentKind, PaymentRequest, PublicKey};
+use tollgate_payment::{Address, Amount, Asset, CoinId, Input, PaymentId, PaymentKind, PaymentRequest, PublicKey};
 
 /// A number that JSON carries as a string. Unlike an [`Amount`], it may be zero, or exceed 2^64.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +38,12 @@ pub struct Balance {
 pub struct Entry {
     pub id: PaymentId,
     pub kind: PaymentKind,
+    /// Of all its amounts. An exchange is one entry in each asset.
+    #[serde(default, skip_serializing_if = "Asset::is_founding")]
+    pub asset: Asset,
+    /// Whether the owner also paid in another asset.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exchange: bool,
     /// In RFC 3339.
     pub time: String,
     pub timestamp_us: Whole,
@@ -67,7 +73,7 @@ impl Entry {
     /// [`PaymentRequest::is_settled_by`], for an entry of the request's address.
     pub(super) fn settles(&self, request: &PaymentRequest) -> bool {
         self.reference == request.reference().as_bytes()
-            && self.change.0 == 0
+            && (self.asset, self.change.0, self.is_exchange) == (request.asset(), 0, false)
             && self.received.0 >= request.amount().map_or(1, Amount::get).into()
     }
 }
@@ -125,9 +131,27 @@ pub(super) struct CoinPage {
 }
 
 impl CoinPage {
-    pub fn inputs(self, Address(owner): Address) -> Vec<Input> {
-        self.coins.iter().map(|it| Input::new(it.coin, owner, it.amount)).collect()
+    pub fn inputs(self, Address(owner): Address, asset: Asset) -> Vec<Input> {
+        self.coins.iter().map(|it| Input::new(it.coin, owner, it.amount).of(asset)).collect()
     }
+}
+
+#[derive(Deserialize)]
+pub(super) struct InAsset<T> {
+    #[serde(default)]
+    pub asset: Asset,
+    #[serde(flatten)]
+    pub reply: T,
+}
+
+#[derive(Deserialize)]
+pub(super) struct BalanceList {
+    pub balances: Vec<InAsset<ListedBalance>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ListedBalance {
+    pub balance: Whole,
 }
 
 #[derive(Deserialize)]

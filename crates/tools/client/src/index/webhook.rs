@@ -15,13 +15,13 @@ pub enum BadWebhook {
     Body(#[from] serde_json::Error),
 }
 
-/// Each comes at least once, in no order.
+/// Each comes at least once, in no order. A payment may be in any [asset](Entry::asset).
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(tag = "type", content = "data")]
 pub enum Event {
-    #[serde(rename = "payment.received")]
+    #[serde(rename = "payment.received", alias = "asset.received")]
     Received { owner: Address, payment: Entry },
-    #[serde(rename = "payment.sent")]
+    #[serde(rename = "payment.sent", alias = "asset.sent")]
     Sent { owner: Address, payment: Entry },
     /// Payments later than the cut may be lost.
     #[serde(rename = "ledger.restored")]

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Amount, CoinId, Input, PublicKey};
+use tollgate_payment::{Amount, Asset, CoinId, Input, PublicKey};
 
 use crate::index::Entry;
 
@@ -19,6 +19,8 @@ pub(super) struct Books {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Held {
     amount: Amount,
+    #[serde(default, skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     timestamp_us: u64,
     /// If only receipts have made it, the coin with which they began.
     origin: Option<CoinId>,
@@ -34,7 +36,7 @@ impl Books {
             // A receipt pays each input to the output at the same place.
             let moved = spent.next().filter(|(input, _)| is_receipt && input.amount == made.amount);
             let origin = moved.map(|(input, held)| held.and_then(|it| it.origin).unwrap_or(input.coin));
-            let held = Held { amount: made.amount, timestamp_us: self.next_us, origin };
+            let held = Held { amount: made.amount, asset: entry.asset, timestamp_us: self.next_us, origin };
             self.unspent.entry(made.coin).or_insert(held);
         }
         if self.head.is_none_or(|head| !self.unspent.contains_key(&head)) {
@@ -47,7 +49,7 @@ impl Books {
     }
 
     fn input(&self, coin: CoinId, owner: PublicKey) -> Option<Input> {
-        Some(Input::new(coin, owner, self.unspent.get(&coin)?.amount))
+        self.unspent.get(&coin).map(|held| Input::new(coin, owner, held.amount).of(held.asset))
     }
 
     /// Oldest first.

@@ -1,12 +1,13 @@
 //! `tollgate wallet`.
 
+use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_payment::{
-    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
+    Address, Amount, Asset, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
     PaymentRequest, Policy, SecretKey, show_reference,
 };
 
@@ -40,6 +41,9 @@ pub struct Args {
     /// The wallet's folder
     #[arg(long, env = "TOLLGATE_WALLET", value_name = "FOLDER", default_value = "tollgate-wallet")]
     wallet: PathBuf,
+    /// The asset, such as EUR. Each has its own balance, history and invoices [default: the request's, or the founding one]
+    #[arg(long, value_name = "CODE")]
+    asset: Option<Asset>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -248,7 +252,11 @@ impl Args {
                 if wallet.history().is_empty() {
                     eprintln!("{NO_HISTORY}");
                 }
-                balance(&wallet, &search)
+                let others = match search {
+                    Search::Complete => self.index()?.balances(Address(wallet.owner())).await.unwrap_or_default(),
+                    Search::Incomplete(_) => BTreeMap::new(),
+                };
+                balance(&wallet, &search, others)
             }
             WalletCommand::History => history::report(&self.open().await?).await,
             WalletCommand::Statement { from } => {
@@ -266,7 +274,7 @@ impl Args {
             }
             WalletCommand::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.read()?, self.open().await?);
-                let output = Output::new(to.map_or(wallet.owner(), |to| to.0), *amount);
+                let output = wallet.output(to.map_or(wallet.owner(), |to| to.0), *amount);
                 return paid(wallet.mint(issuer, output).await?, wallet);
             }
             WalletCommand::Redeem { amount, issuer } => {
@@ -278,12 +286,12 @@ impl Args {
                     reference.as_ref().is_none_or(|it| it == request.reference()),
                     "a request has its own reference"
                 );
-                let mut wallet = self.open().await?;
+                let mut wallet = self.open_in(self.asset.unwrap_or(request.asset())).await?;
                 return paid(wallet.pay_request(request, *amount).await?, wallet);
             }
             WalletCommand::Pay { payee: Payee::Address(address), amount, reference } => {
                 let mut wallet = self.open().await?;
-                let payee = Output::new(address.0, amount.ok_or(WalletError::NoAmount)?);
+                let payee = wallet.output(address.0, amount.ok_or(WalletError::NoAmount)?);
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
@@ -291,12 +299,19 @@ impl Args {
                 let mut wallet = self.open().await?;
                 wallet.receive(*coin, *amount, invoice.as_deref(), *due, *ordered_at).await?;
                 let balance = wallet.balance().to_string();
-                let text = format!("received {amount}\nbalance {balance} {ON_RECORD}");
-                let json = json!({ "coin": coin, "amount": amount, "balance": balance });
+                let (received, held) = (wallet.asset().show(amount), wallet.asset().show(&balance));
+                let text = format!("received {received}\nbalance {held} {ON_RECORD}");
+                let json = in_asset(wallet.asset(), json!({ "coin": coin, "amount": amount, "balance": balance }));
                 return Ok((WalletReport { text, json }, Sequel::Received(wallet)));
             }
             WalletCommand::Resume => {
                 let mut wallet = self.open().await?;
+                if wallet.in_doubt().is_none()
+                    && let Some(asset) = wallet.in_doubt_elsewhere()?.pop()
+                {
+                    drop(wallet);
+                    wallet = self.open_in(asset).await?;
+                }
                 if let Some(payment) = wallet.resume().await? {
                     return paid(payment, wallet);
                 }
@@ -306,7 +321,7 @@ impl Args {
             WalletCommand::Lookup { id, owner, amount, .. } if id.contains(':') => {
                 let (client, coin) = (self.client()?, id.parse()?);
                 let state = match owner.zip(*amount) {
-                    Some((Address(owner), amount)) => client.coin(Input::new(coin, owner, amount)).await?,
+                    Some((Address(owner), amount)) => client.coin(Input::new(coin, owner, amount).of(self.asset())).await?,
                     None => client.coin_by_id(coin).await?,
                 };
                 coin_report(coin, state)
@@ -332,17 +347,25 @@ impl Args {
 
     fn index(&self) -> Result<Index> {
         let endpoint = self.connect.endpoint(self.index_url().context(NAME_AN_INDEX)?)?;
-        Ok(Index::new(endpoint)?.with_deadline(Duration::from_secs(self.deadline)))
+        Ok(Index::new(endpoint)?.of(self.asset()).with_deadline(Duration::from_secs(self.deadline)))
     }
 
     async fn request(&self, invoice: &str, due: Option<Amount>) -> Result<PaymentRequest> {
         let (payee, ledger) = (Wallet::address(&self.wallet)?, self.client()?.ledger().await?);
-        Ok(PaymentRequest::new(ledger.id, payee, due, invoice)?)
+        Ok(PaymentRequest::new(ledger.id, payee, due, invoice)?.of(self.asset()))
+    }
+
+    fn asset(&self) -> Asset {
+        self.asset.unwrap_or_default()
     }
 
     async fn open(&self) -> Result<Wallet> {
+        self.open_in(self.asset()).await
+    }
+
+    async fn open_in(&self, asset: Asset) -> Result<Wallet> {
         let index = self.index_url().map(|_| self.index()).transpose()?;
-        Ok(Wallet::open(&self.wallet, self.client()?, index).await?)
+        Ok(Wallet::open_in(asset, &self.wallet, self.client()?, index).await?)
     }
 }
 
@@ -354,22 +377,38 @@ fn address(address: impl ToString) -> WalletReport {
     WalletReport { text: address.to_string(), json: json!({ "address": address.to_string() }) }
 }
 
-fn balance(wallet: &Wallet, search: &Search) -> WalletReport {
+/// Names the asset of the object's amounts, unless that is the founding one.
+fn in_asset(asset: Asset, mut json: Value) -> Value {
+    if !asset.is_founding() {
+        json["asset"] = json!(asset);
+    }
+    json
+}
+
+fn balance(wallet: &Wallet, search: &Search, mut others: BTreeMap<Asset, u128>) -> WalletReport {
+    others.retain(|asset, held| *asset != wallet.asset() && *held > 0);
+    let held = wallet.asset().show(wallet.balance());
     let (balance, in_doubt) = (wallet.balance().to_string(), wallet.in_doubt().map(Payment::id));
     let mut lines = vec![match search {
-        Search::Complete => format!("balance {balance}"),
+        Search::Complete => format!("balance {held}"),
         Search::Incomplete(why) => {
             format!(
-                "balance {balance} or more, since the wallet could not ask the index for other coins: {why}"
+                "balance {held} or more, since the wallet could not ask the index for other coins: {why}"
             )
         }
     }];
-    lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.amount)));
+    lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.money())));
+    lines.extend(others.iter().map(|(asset, held)| format!("also {}", asset.show(held))));
     lines.extend(doubt(wallet));
     let json = json!({
         "address": Address(wallet.owner()), "balance": balance, "complete": *search == Search::Complete,
         "coins": wallet.coins(), "in_doubt": in_doubt,
     });
+    let mut json = in_asset(wallet.asset(), json);
+    if !others.is_empty() {
+        let listed = others.into_iter().map(|(asset, held)| in_asset(asset, json!({ "balance": held.to_string() })));
+        json["other_assets"] = listed.collect();
+    }
     WalletReport { text: lines.join("\n"), json }
 }
 
@@ -378,12 +417,13 @@ fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
     let balance = wallet.balance().to_string();
     let mut lines = vec![format!("accepted {}", payment.id())];
     lines.extend(coins.iter().map(|coin| made(coin, wallet)));
-    lines.push(format!("balance {balance} {ON_RECORD}"));
-    let json = json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance });
+    lines.push(format!("balance {} {ON_RECORD}", wallet.asset().show(&balance)));
+    let json = in_asset(wallet.asset(), json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance }));
     WalletReport { text: lines.join("\n"), json }
 }
 
-pub(super) fn made(Input { coin, owner, amount, .. }: &Input, wallet: &Wallet) -> String {
+pub(super) fn made(Input { coin, owner, amount, asset }: &Input, wallet: &Wallet) -> String {
+    let amount = asset.show(amount);
     if *owner == wallet.owner() {
         format!("  {coin}  {amount}  (kept here)")
     } else {
@@ -416,8 +456,8 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
     );
     let inputs = Vec::from_iter(payment.inputs());
     let outputs = Vec::from_iter(payment.coins());
-    let line = |side, Input { coin, owner, amount, .. }: &Input| {
-        format!("  {side}  {coin}  {amount}  {}", Address(*owner))
+    let line = |side, Input { coin, owner, amount, asset }: &Input| {
+        format!("  {side}  {coin}  {}  {}", asset.show(amount), Address(*owner))
     };
     let reference = show_reference(payment.reference());
     let mut lines = vec![format!("accepted at {time}  {reference}").trim_end().to_owned()];
@@ -439,9 +479,9 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
 
 fn coin_report(id: CoinId, state: CoinState) -> WalletReport {
     match state {
-        CoinState::Unspent(Output { owner, amount, .. }) => WalletReport {
-            text: format!("unspent: {amount}, owned by {}", Address(owner)),
-            json: json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount }),
+        CoinState::Unspent(Output { owner, amount, asset }) => WalletReport {
+            text: format!("unspent: {}, owned by {}", asset.show(amount), Address(owner)),
+            json: in_asset(asset, json!({ "id": id, "status": "unspent", "owner": owner, "amount": amount })),
         },
         CoinState::SpentOrMissing => WalletReport {
             text: "spent, or it never had that owner and amount".into(),

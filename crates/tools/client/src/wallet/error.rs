@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use thiserror::Error;
 use tollgate_payment::{
-    Amount, CoinId, InvalidPayment, LedgerId, MAX_INPUTS, PaymentId, PublicKey, SignError,
+    Amount, Asset, CoinId, InvalidPayment, LedgerId, MAX_INPUTS, PaymentId, PublicKey, SignError,
 };
 
 use crate::Error;
@@ -56,8 +56,12 @@ pub enum WalletError {
         "the invoice was taken with the coin {0}, which a restore has lost, but may have covered; do not deliver again, and refund this coin only if your records show that you have had that money"
     )]
     MayReplace(CoinId),
-    #[error("that key is not this ledger's issuer, which is {0}")]
+    #[error("that key is not this ledger's issuer, or redeemer, of that asset, which is {0}")]
     NotIssuer(PublicKey),
+    #[error("the ledger has no asset {0}")]
+    NoSuchAsset(Asset),
+    #[error("that is in another asset, {}", if .0.is_founding() { "the founding one".into() } else { .0.to_string() })]
+    OtherAsset(Asset),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
     NotNew,
     #[error(
@@ -132,11 +136,11 @@ pub enum WalletError {
     MayReturn(PaymentId),
     #[error("the coin is worth {paid}, and {due} is due")]
     Underpaid { paid: Amount, due: Amount },
-    #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
+    #[error("the coin is already spent, or is not one of that amount and asset to the address that was expected")]
     SpentOrMissing,
     #[error("there is no such coin, so far")]
     NoSuchCoin,
-    #[error("the ledger has no payment with that ID from others to this wallet")]
+    #[error("the ledger has no payment with that ID from others to this wallet, in that asset")]
     NotIncome,
     #[error(
         "the payment has no single payer, or came from a policy such as a hold, so say with --to whom the refund goes"

@@ -2,11 +2,11 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tollgate_durable::{Draft, Readers};
-use tollgate_payment::{Policy, SecretKey};
+use tollgate_payment::{Asset, LedgerId, Policy, SecretKey};
 
 use super::WalletError;
 
@@ -66,6 +66,19 @@ pub(super) fn lock(path: &Path) -> Result<Option<File>, WalletError> {
             Err(TryLockError::Error(error)) => Err(error),
         }
     })
+}
+
+/// Where a wallet keeps its record of one asset.
+pub(super) fn record(folder: &Path, ledger: LedgerId, asset: Asset) -> PathBuf {
+    folder.join(if asset.is_founding() { format!("{ledger}.json") } else { format!("{ledger}.{asset}.json") })
+}
+
+pub(super) fn recorded_assets(folder: &Path, ledger: LedgerId) -> Result<Vec<Asset>, WalletError> {
+    let asset_of = |name: &str| {
+        name.strip_prefix(&ledger.to_string())?.strip_suffix(".json")?.trim_start_matches('.').parse().ok()
+    };
+    let files = at(folder, || fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>())?;
+    Ok(files.iter().filter_map(|file| asset_of(file.file_name().to_str()?)).collect())
 }
 
 pub(super) fn load<T: Default + DeserializeOwned>(path: &Path) -> Result<T, WalletError> {

@@ -2,7 +2,6 @@
 
 use futures::future::join_all;
 use serde_json::json;
-use tollgate_payment::Input;
 
 use super::commands::{WalletReport, doubt, made};
 use super::{LOOKUPS_AT_ONCE, Wallet, WalletEvent, in_time};
@@ -39,9 +38,9 @@ pub(super) async fn report(wallet: &Wallet) -> WalletReport {
                 lines.push(format!("{prefix}sent {id}  {}", reference.escape_debug()));
                 lines.extend(coins.iter().filter(|_| for_good.is_none()).map(|coin| made(coin, wallet)));
             }
-            WalletEvent::Received { coin: Input { coin, amount, .. }, invoice } => {
+            WalletEvent::Received { coin: received, invoice } => {
                 let invoice = invoice.as_deref().unwrap_or_default();
-                lines.push(format!("{prefix}received {coin}  {amount}  {invoice}"));
+                lines.push(format!("{prefix}received {}  {}  {invoice}", received.coin, received.money()));
             }
         }
         let mut event = json!(event);

@@ -1,6 +1,6 @@
 //! Paying a request, and taking a payment, each [once](super::once).
 
-use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentRequest};
+use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentRequest};
 
 use super::once::in_time;
 use super::{Wallet, WalletError, WalletEvent};
@@ -31,11 +31,12 @@ impl Wallet {
         if request.ledger() != self.ledger.id {
             return Err(WalletError::OtherLedger(request.ledger()));
         }
+        self.refuse_other_asset(request.asset())?;
         let amount = match (request.amount(), amount) {
             (Some(due), Some(given)) if due != given => return Err(WalletError::OtherAmount(due)),
             (due, given) => due.or(given).ok_or(WalletError::NoAmount)?,
         };
-        let payee = Output::new(request.address().0, amount);
+        let payee = self.output(request.address().0, amount);
         if request.amount().is_none() {
             return self.pay(&[payee], request.reference().as_bytes()).await;
         }
@@ -231,7 +232,7 @@ impl Wallet {
         let invoice_key = invoice.map(|invoice| self.key.for_invoice(invoice).public());
         let owners = [self.owner()].into_iter().chain(invoice_key);
         let (candidates, mut unspent) =
-            (Vec::from_iter(owners.map(|owner| Input::new(id, owner, amount))), None);
+            (Vec::from_iter(owners.map(|owner| self.output(owner, amount).at(id))), None);
         for &coin in &candidates {
             match self.client.coin(coin).await? {
                 CoinState::Unspent(_) => unspent = Some(coin),
@@ -255,11 +256,11 @@ impl Wallet {
         let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
         let paid = match &parent {
             Some(parent) if coin.owner == self.owner() => {
-                parent.paid_to(coin.owner, tollgate_payment::Asset::FOUNDING)
+                parent.paid_to(coin.owner, self.asset)
             }
             _ => amount.get(),
         };
-        let first_coin = made().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let first_coin = made().find(|it| (it.owner, it.asset) == (self.owner(), self.asset)).map(|it| it.coin);
         Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, timestamp_us, parent })
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_payment::{Input, Payment, PublicKey, RANDOM_NONCES};
+use tollgate_payment::{Asset, Input, Payment, PublicKey, RANDOM_NONCES};
 
 use super::{Wallet, WalletEvent};
 use crate::index::Entry;
@@ -31,9 +31,9 @@ impl OwnKeys {
         !entry.spent.is_empty() || entry.counterparties.iter().any(|payer| is_own(payer.0))
     }
 
-    /// What others pay to the wallet.
-    pub fn income(&self, payment: &Payment) -> u64 {
-        let own = payment.outputs().filter(|output| self.all.contains(&output.owner));
+    /// What others pay to the wallet in this asset.
+    pub fn income(&self, payment: &Payment, asset: Asset) -> u64 {
+        let own = payment.outputs().filter(|it| it.asset == asset && self.all.contains(&it.owner));
         if self.made(payment) { 0 } else { own.map(|output| output.amount.get()).sum() }
     }
 

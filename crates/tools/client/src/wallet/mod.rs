@@ -1,4 +1,5 @@
 //! A wallet: a folder with one key, and the coins that it owns on each ledger.
+//! It is opened for one asset, and keeps a separate record of each, so it never adds two.
 //!
 //! A payment is written down before it is sent. Until its outcome is known the wallet makes no other,
 //! so that neither a crash nor an impatient second try can pay twice. It goes by the ledger's answers alone: a
@@ -30,7 +31,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollgate_payment::{
-    Address, Amount, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PublicKey,
+    Address, Amount, Asset, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PaymentKind, PublicKey,
     RejectReason, Rejection, SecretKey, SignedPayment,
 };
 
@@ -63,7 +64,7 @@ pub enum WalletEvent {
     },
 }
 
-/// What is saved for one ledger.
+/// What is saved for one asset of one ledger.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Holdings {
     coins: Vec<Input>,
@@ -156,6 +157,7 @@ pub struct Wallet {
     client: Client,
     index: Option<Index>,
     ledger: Ledger,
+    asset: Asset,
     key: SecretKey,
     birth: Birth,
     folder: PathBuf,
@@ -184,10 +186,15 @@ impl Wallet {
 
     /// Without an index, the wallet finds no coin, receives and refunds nothing, and pays requests only if an index has answered it before.
     pub async fn open(folder: &Path, client: Client, index: Option<Index>) -> Result<Self, WalletError> {
+        Self::open_in(Asset::FOUNDING, folder, client, index).await
+    }
+
+    /// Like [`Wallet::open`], for any asset. The wallet then pays, receives and counts only that one.
+    pub async fn open_in(asset: Asset, folder: &Path, client: Client, index: Option<Index>) -> Result<Self, WalletError> {
         let key = Self::key(folder)?;
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
         let ledger = client.ledger().await?;
-        let mut holdings: Holdings = files::load(&folder.join(format!("{}.json", ledger.id)))?;
+        let mut holdings: Holdings = files::load(&files::record(folder, ledger.id, asset))?;
         for (reference, payments) in std::mem::take(&mut holdings.trail.sent) {
             holdings.sent.entry(reference).or_default().extend(payments.into_keys());
         }
@@ -196,8 +203,9 @@ impl Wallet {
         let (birth, folder) = (Birth::read(folder), folder.into());
         let mut wallet = Self {
             client,
-            index,
+            index: index.map(|it| it.of(asset)),
             ledger,
+            asset,
             key,
             birth,
             folder,
@@ -217,6 +225,20 @@ impl Wallet {
 
     pub fn owner(&self) -> PublicKey {
         self.key.public()
+    }
+
+    pub fn asset(&self) -> Asset {
+        self.asset
+    }
+
+    /// The other assets in which this folder has a payment in doubt.
+    pub fn in_doubt_elsewhere(&self) -> Result<Vec<Asset>, WalletError> {
+        let mut in_doubt = Vec::new();
+        for asset in files::recorded_assets(&self.folder, self.ledger.id)?.into_iter().filter(|it| *it != self.asset) {
+            let holdings: Holdings = files::load(&files::record(&self.folder, self.ledger.id, asset))?;
+            in_doubt.extend((!holdings.in_doubt.is_empty()).then_some(asset));
+        }
+        Ok(in_doubt)
     }
 
     /// They include those that a payment in doubt would spend.
@@ -240,6 +262,7 @@ impl Wallet {
 
     /// The payment's outputs are `payees`, in order, and then any change.
     pub async fn pay(&mut self, payees: &[Output], reference: &[u8]) -> Result<Payment, WalletError> {
+        payees.iter().try_for_each(|payee| self.refuse_other_asset(payee.asset))?;
         let needed = payees.iter().map(|payee| u128::from(payee.amount.get())).sum();
         let draft = |inputs, change| {
             let outputs = payees.iter().copied().chain(change).collect();
@@ -254,21 +277,34 @@ impl Wallet {
         issuer: impl Into<Issuer>,
         amount: Amount,
     ) -> Result<Payment, WalletError> {
-        let issuer = &self.check_issuer(issuer.into()).await?;
+        let issuer = &self.check_issuer(issuer.into(), PaymentKind::Redeem).await?;
         let draft = |inputs, change| Draft::redeem(inputs, Vec::from_iter(change));
         self.spend(amount.get().into(), Some(issuer), draft).await
     }
 
     pub async fn mint(&mut self, issuer: impl Into<Issuer>, output: Output) -> Result<Payment, WalletError> {
-        let issuer = &self.check_issuer(issuer.into()).await?;
+        self.refuse_other_asset(output.asset)?;
+        let issuer = &self.check_issuer(issuer.into(), PaymentKind::Mint).await?;
         self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await
     }
 
     /// Another issuer's payment would stay in doubt until it expired, and hold up the wallet.
-    async fn check_issuer(&self, issuer: Issuer) -> Result<Issuer, WalletError> {
+    async fn check_issuer(&self, issuer: Issuer, kind: PaymentKind) -> Result<Issuer, WalletError> {
         self.refuse_if_in_doubt()?;
-        let current = self.client.issuer_expecting(issuer.owner()).await?;
-        if current == issuer.owner() { Ok(issuer) } else { Err(WalletError::NotIssuer(current)) }
+        match self.client.authority_expecting(self.asset, kind, issuer.owner()).await? {
+            Some(current) if current == issuer.owner() => Ok(issuer),
+            Some(current) => Err(WalletError::NotIssuer(current)),
+            None => Err(WalletError::NoSuchAsset(self.asset)),
+        }
+    }
+
+    fn refuse_other_asset(&self, asset: Asset) -> Result<(), WalletError> {
+        if asset == self.asset { Ok(()) } else { Err(WalletError::OtherAsset(asset)) }
+    }
+
+    /// An output in the wallet's asset.
+    fn output(&self, owner: PublicKey, amount: Amount) -> Output {
+        Output::new(owner, amount).of(self.asset)
     }
 
     /// Call this once the outcome of an accepted payment has been shown to the user. Until then, or until the wallet is
@@ -300,7 +336,7 @@ impl Wallet {
             if self.move_to_main_key(&inputs, deadline).await? {
                 continue;
             }
-            let change = change.map(|amount| Output::new(self.owner(), amount));
+            let change = change.map(|amount| self.output(self.owner(), amount));
             let coins_before = self.holdings.coins.len();
             match self.send(draft(inputs, change), issuer.map(Cosigner::Issuer)).await {
                 // A coin proved to be gone, so others may be too. A rejection is final, so it is safe to choose again.
@@ -416,7 +452,7 @@ impl Wallet {
 
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
-        let path = self.folder.join(format!("{}.json", self.ledger.id));
+        let path = files::record(&self.folder, self.ledger.id, self.asset);
         files::save(&path, &Holdings { in_doubt, ..self.holdings.clone() })
     }
 }

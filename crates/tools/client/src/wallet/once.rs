@@ -95,7 +95,7 @@ impl Wallet {
             let outputs = match (state, coins) {
                 (state, _) if state.is_gone() && !may_be_covered => continue,
                 (PaymentState::Accepted, Some(coins)) => {
-                    Some(Vec::from_iter(coins.iter().map(|it| Output::new(it.owner, it.amount))))
+                    Some(Vec::from_iter(coins.iter().map(Input::output)))
                 }
                 // The index does not say how much each payee got.
                 (PaymentState::Accepted, None) => match self.client.payment(id).await? {
@@ -122,7 +122,7 @@ impl Wallet {
         if self.move_to_main_key(&inputs, deadline).await? {
             return Ok(None);
         }
-        let change = change.map(|amount| Output::new(self.owner(), amount));
+        let change = change.map(|amount| self.output(self.owner(), amount));
         let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
         unless_beaten(self.send(Draft { reference: reference.into(), ..draft }, None).await)
     }

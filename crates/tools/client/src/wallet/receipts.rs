@@ -8,7 +8,7 @@
 use futures::future::join_all;
 use tokio::time::Instant;
 use tollgate_payment::{
-    Amount, Draft, Input, Output, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment,
+    Amount, Draft, Input, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment,
 };
 
 use super::invoices::Offer;
@@ -103,7 +103,7 @@ impl Wallet {
 
     /// A receipt moves no money, so it is left out of the history, and does not hold up the wallet while it is in doubt.
     async fn send_receipt(&mut self, key: &SecretKey, inputs: Vec<Input>) -> Result<PaymentId, WalletError> {
-        let outputs = inputs.iter().map(|it| Output::new(self.owner(), it.amount)).collect();
+        let outputs = inputs.iter().map(|it| self.output(self.owner(), it.amount)).collect();
         let (reference, nonce) =
             (key.public().to_string().into(), rand::random_range(RANDOM_NONCES.end..=u64::MAX));
         let draft = Draft { reference, nonce, ..Draft::transfer(inputs, outputs) };

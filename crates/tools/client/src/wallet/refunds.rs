@@ -2,7 +2,7 @@
 //! copy of the wallet did it.
 
 use tokio::time::Instant;
-use tollgate_payment::{Address, Amount, Output, Payment, PaymentId};
+use tollgate_payment::{Address, Amount, Payment, PaymentId};
 
 use super::invoices::Offer;
 use super::once::in_time;
@@ -23,19 +23,19 @@ impl Wallet {
         let FoundPayment::Accepted { signed, timestamp_us } = self.client.payment(id).await? else {
             return Err(WalletError::NotIncome);
         };
-        let paid = self.keys().income(signed.payment());
+        let paid = self.keys().income(signed.payment(), self.asset);
         if paid == 0 {
             return Err(WalletError::NotIncome);
         }
         let owner = to.map(|it| it.0).or(signed.sole_payer()).ok_or(WalletError::NoOnePayer)?;
-        let first_coin = signed.payment().coins().find(|it| it.owner == self.owner()).map(|it| it.coin);
+        let first_coin = signed.payment().coins().find(|it| (it.owner, it.asset) == (self.owner(), self.asset)).map(|it| it.coin);
         let (reference, deadline) = (refund_reference(id), self.deadline());
         loop {
             in_time(deadline)?;
             let extent = self.catch_up_with_refunds(Some(timestamp_us), deadline).await?;
             let left = self.left_of(id, paid, deadline).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
-            let payee = Output::new(owner, amount.ok_or(WalletError::RefundTooLarge { left })?);
+            let payee = self.output(owner, amount.ok_or(WalletError::RefundTooLarge { left })?);
             refuse_if_covered(timestamp_us, extent)?;
             if extent.may_lost_payments_return() {
                 return Err(WalletError::JustRestored);
@@ -75,7 +75,7 @@ impl Wallet {
         for refund in self.earlier(&refund_reference(id), deadline).await? {
             let outputs = refund.outputs.as_ref().ok_or_else(|| refund.refusal())?.iter();
             left = left.saturating_sub(
-                outputs.filter(|it| it.owner != self.owner()).map(|it| it.amount.get()).sum(),
+                outputs.filter(|it| it.owner != self.owner() && it.asset == self.asset).map(|it| it.amount.get()).sum(),
             );
         }
         Ok(left)

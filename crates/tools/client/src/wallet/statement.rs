@@ -22,7 +22,7 @@ pub(super) async fn statement(index: &Index, owner: Address, from: Option<&str>)
 pub(super) async fn wait(index: &Index, request: &PaymentRequest, timeout: Duration) -> Result<WalletReport> {
     let entry = index.wait_for_invoice(request, timeout).await?.context("the invoice is not paid, so far")?;
     let mut lines = vec![format!("paid by {}", entry.id)];
-    lines.extend(entry.coins.iter().map(|it| format!("  {}  {}", it.coin, it.amount)));
+    lines.extend(entry.coins.iter().map(|it| format!("  {}  {}", it.coin, entry.asset.show(it.amount))));
     Ok(WalletReport { text: lines.join("\n"), json: json!(entry) })
 }
 
@@ -34,6 +34,6 @@ fn line(entry: &Entry) -> String {
     };
     let (balance, reference) = (entry.balance.map(String::from), show_reference(&entry.reference));
     let Entry { time, id, .. } = entry;
-    let line = format!("{time}  {id}  {amount:>8}  balance {}  {reference}", balance.unwrap_or_default());
+    let line = format!("{time}  {id}  {amount:>8}  balance {}  {reference}", entry.asset.show(balance.unwrap_or_default()));
     line.trim_end().into()
 }
