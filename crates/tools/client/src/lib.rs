@@ -8,6 +8,7 @@
 //! - An [`Account`] signs for an owner, with [keys](SigningKey) that may be kept elsewhere.
 //! - A [`feed::FeedReader`] follows the accepted payments from a cursor, through any fault.
 //! - An [`index::Index`] gives an owner's balance and history, waits for an invoice, and sets webhooks.
+//! - [`Transfers`] moves money between accounts, once for each key. Most programs need no more.
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod account;
@@ -26,6 +27,7 @@ mod lookup;
 mod present;
 mod sweep;
 mod tls_check;
+mod transfers;
 pub mod wallet;
 
 pub use account::{Account, AccountError, KeyError, Message, SigningKey, read_signature};
@@ -37,3 +39,4 @@ pub use lookup::FoundPayment;
 pub use present::{Present, id_at};
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;
+pub use transfers::{Details, Refund, TransferError, Transfers};

@@ -57,16 +57,22 @@ pub enum IndexError {
 }
 
 /// Why one attempt has failed, in the form of the index's errors.
-#[derive(Deserialize)]
-struct Failure {
-    code: String,
-    message: String,
-    retry: bool,
+#[derive(Debug, Clone, Deserialize)]
+pub(crate) struct Failure {
+    pub code: String,
+    pub message: String,
+    pub retry: bool,
+}
+
+impl Failure {
+    pub fn passing(why: impl ToString) -> Self {
+        Self { code: String::new(), message: why.to_string(), retry: true }
+    }
 }
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        Self { code: String::new(), message: ConnectionError::root_cause(&error).to_string(), retry: true }
+        Self::passing(ConnectionError::root_cause(&error))
     }
 }
 
@@ -282,6 +288,12 @@ impl Index {
             .map_err(|error| IndexError::Unavailable(self.endpoint.to_string(), error.to_string()))?;
         let InAsset { asset, reply } = self.ask(|| self.http.get(url.clone())).await?;
         if asset == self.asset { Ok(reply) } else { Err(IndexError::NoAssets) }
+    }
+
+    /// One try.
+    pub(crate) async fn post<T: DeserializeOwned>(&self, route: &str, json: String) -> Result<T, Failure> {
+        let request = self.http.post(format!("{}/v1/{route}", self.endpoint));
+        self.send(request.header(reqwest::header::CONTENT_TYPE, "application/json").body(json), Response::json).await
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {
