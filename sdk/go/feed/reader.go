@@ -59,7 +59,7 @@ func NewReader(config tollgate.Config, cursor Cursor, owners ...tollgate.Owner) 
 	if err != nil {
 		return nil, err
 	}
-	request := &tollgatev1.FeedRequest{}
+	request := &tollgatev1.FeedRequest{MaxVersion: 2}
 	if request.Cursor, err = cursor.decode(); err != nil {
 		return nil, err
 	}

@@ -37,8 +37,11 @@ type FeedRequest struct {
 	TokenOwners bool `protobuf:"varint,4,opt,name=token_owners,json=tokenOwners,proto3" json:"token_owners,omitempty"`
 	// While the archive cannot be read, the node may leave out payments that are only there. `tollgate follow` sets it.
 	MaySkipArchived bool `protobuf:"varint,5,opt,name=may_skip_archived,json=maySkipArchived,proto3" json:"may_skip_archived,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest version of payments that the reader understands; 1 if absent. The call fails with INVALID_ARGUMENT before it would
+	// give a later one, so that no reader takes another asset for the founding one.
+	MaxVersion    uint32 `protobuf:"varint,6,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -104,6 +107,13 @@ func (x *FeedRequest) GetMaySkipArchived() bool {
 		return x.MaySkipArchived
 	}
 	return false
+}
+
+func (x *FeedRequest) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
 }
 
 // The first four bytes of an ID or a key, as a big-endian number, from `first` to `last` inclusive.
@@ -487,14 +497,16 @@ var File_tollgate_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16tollgate/v1/feed.proto\x12\vtollgate.v1\"\xe0\x01\n" +
+	"\x16tollgate/v1/feed.proto\x12\vtollgate.v1\"\x81\x02\n" +
 	"\vFeedRequest\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.tollgate.v1.FeedCursorR\x06cursor\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\fR\x06owners\x129\n" +
 	"\vowner_range\x18\x03 \x01(\v2\x18.tollgate.v1.PrefixRangeR\n" +
 	"ownerRange\x12!\n" +
 	"\ftoken_owners\x18\x04 \x01(\bR\vtokenOwners\x12*\n" +
-	"\x11may_skip_archived\x18\x05 \x01(\bR\x0fmaySkipArchived\"7\n" +
+	"\x11may_skip_archived\x18\x05 \x01(\bR\x0fmaySkipArchived\x12\x1f\n" +
+	"\vmax_version\x18\x06 \x01(\rR\n" +
+	"maxVersion\"7\n" +
 	"\vPrefixRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\aR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\aR\x04last\"\xe0\x01\n" +

@@ -113,7 +113,7 @@ export class FeedReader implements AsyncIterable<FedPayment[]> {
       "/tollgate.v1.Feed/Read",
       (request) => Buffer.from(toBinary(FeedRequestSchema, request)),
       (bytes) => fromBinary(FeedBatchSchema, bytes),
-      create(FeedRequestSchema, { cursor: this.#cursor.message, owners: this.#owners }),
+      create(FeedRequestSchema, { cursor: this.#cursor.message, owners: this.#owners, maxVersion: 2 }),
       grpc.Metadata.fromHttp2Headers(headers),
     );
     // Cancelling raises an error, by which time the loop below may have ended.

@@ -38,7 +38,8 @@ impl Client {
         let deadline = Instant::now() + NEWS_WITHIN;
         loop {
             let listed = self.assets().await?.into_iter().find(|it| it.asset == asset);
-            let authority = listed.map(|it| if kind == PaymentKind::Redeem { it.redeemer } else { it.issuer });
+            let authority =
+                listed.map(|it| if kind == PaymentKind::Redeem { it.redeemer } else { it.issuer });
             if authority == Some(expected) || Instant::now() >= deadline {
                 return Ok(authority);
             }

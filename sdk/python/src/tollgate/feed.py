@@ -199,7 +199,8 @@ class FeedReader:
                 feed_pb2.FeedBatch.FromString,
             )
             call = read(
-                feed_pb2.FeedRequest(cursor=self._cursor(), owners=self._owners), metadata=self._metadata
+                feed_pb2.FeedRequest(cursor=self._cursor(), owners=self._owners, max_version=2),
+                metadata=self._metadata,
             )
             try:
                 while (batch := waiter.submit(lambda: next(call, None)).result(_SILENCE_LIMIT_S)) is not None:

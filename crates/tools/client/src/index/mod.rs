@@ -293,7 +293,11 @@ impl Index {
     /// One try.
     pub(crate) async fn post<T: DeserializeOwned>(&self, route: &str, json: String) -> Result<T, Failure> {
         let request = self.http.post(format!("{}/v1/{route}", self.endpoint));
-        self.send(request.header(reqwest::header::CONTENT_TYPE, "application/json").body(json), Response::json).await
+        self.send(
+            request.header(reqwest::header::CONTENT_TYPE, "application/json").body(json),
+            Response::json,
+        )
+        .await
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {

@@ -3,7 +3,9 @@
 use std::num::ParseIntError;
 
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Address, Amount, Asset, CoinId, Input, PaymentId, PaymentKind, PaymentRequest, PublicKey};
+use tollgate_payment::{
+    Address, Amount, Asset, CoinId, Input, PaymentId, PaymentKind, PaymentRequest, PublicKey,
+};
 
 /// A number that JSON carries as a string. Unlike an [`Amount`], it may be zero, or exceed 2^64.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

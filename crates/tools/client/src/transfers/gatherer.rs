@@ -47,7 +47,9 @@ impl Gatherer {
 async fn gather(index: Index, mut questions: mpsc::Receiver<Question>) {
     let [young, open] = [YOUNG_REQUESTS, OPEN_REQUESTS].map(|count| Arc::new(Semaphore::new(count)));
     let mut left_over = None;
-    while let (Ok(open), Ok(young)) = (open.clone().acquire_owned().await, young.clone().acquire_owned().await) {
+    while let (Ok(open), Ok(young)) =
+        (open.clone().acquire_owned().await, young.clone().acquire_owned().await)
+    {
         let mut next = match left_over.take() {
             None => questions.recv().await,
             left_over => left_over,

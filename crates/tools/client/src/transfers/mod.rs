@@ -72,7 +72,13 @@ pub struct Transfers {
 impl Transfers {
     /// The index's token needs the scopes `pay` and `feed`. Call it inside a Tokio runtime.
     pub fn new(client: Client, index: Index) -> Self {
-        Self { client, gatherer: Gatherer::spawn(index.clone()), index, ledger: Arc::default(), deadline: DEADLINE }
+        Self {
+            client,
+            gatherer: Gatherer::spawn(index.clone()),
+            index,
+            ledger: Arc::default(),
+            deadline: DEADLINE,
+        }
     }
 
     /// How long a call may go without progress, instead of a minute.
@@ -120,10 +126,13 @@ impl Transfers {
                 Step::Sign(bodies) => bodies,
             };
             let signed = try_join_all(bodies.iter().map(|it| from.sign(ledger, it.payment.clone())));
-            let signed = timeout_at(deadline, signed).await.map_err(|_| in_doubt("the signer is silent"))??;
-            let client = self.client.with_deadline(self.client.timeouts.deadline.min(deadline - Instant::now()));
+            let signed =
+                timeout_at(deadline, signed).await.map_err(|_| in_doubt("the signer is silent"))??;
+            let client =
+                self.client.with_deadline(self.client.timeouts.deadline.min(deadline - Instant::now()));
             let outcomes = join_all(signed.iter().map(|it| client.submit(it))).await;
-            let (before, mut why): (_, String) = (accepted.len(), "the index has yet to hear of an accepted payment".into());
+            let (before, mut why): (_, String) =
+                (accepted.len(), "the index has yet to hear of an accepted payment".into());
             for (body, outcome) in bodies.iter().zip(outcomes) {
                 match outcome {
                     Ok(()) if body.is_whole => return Ok(vec![body.payment.id()]),
@@ -140,26 +149,43 @@ impl Transfers {
     }
 
     /// Asks until the order is paid, or has bodies to sign.
-    pub(crate) async fn next_step(&self, order: &mut Order, deadline: Instant) -> Result<Step, TransferError> {
+    pub(crate) async fn next_step(
+        &self,
+        order: &mut Order,
+        deadline: Instant,
+    ) -> Result<Step, TransferError> {
         let mut why = String::from("the index is silent");
         loop {
             let wait;
-            (wait, why) = match timeout_at(deadline, self.gatherer.ask(order)).await.map_err(|_| in_doubt(why))? {
-                Ok(Answer::Paid { payments }) if !payments.is_empty() => return Ok(Step::Paid(payments)),
-                Ok(Answer::Sign { bodies }) if !bodies.is_empty() => {
-                    return bodies.into_iter().map(|it| order.check(it)).collect::<Result<_, _>>().map(Step::Sign);
-                }
-                Ok(Answer::Paid { .. } | Answer::Sign { .. }) => (PAUSE, "the index's answer is empty".into()),
-                Ok(Answer::Refused { error, payees_paid }) => {
-                    return Err(TransferError::Refused { code: error.code, message: error.message, payees_paid });
-                }
-                Ok(Answer::Wait { reason, retry_after_ms, after }) => {
-                    order.after = after.or(order.after.take());
-                    (Duration::from_millis(retry_after_ms), reason)
-                }
-                Err(Failure { retry: true, message, .. }) => (PAUSE, message),
-                Err(Failure { code, message, .. }) => return Err(IndexError::Refused { code, message }.into()),
-            };
+            (wait, why) =
+                match timeout_at(deadline, self.gatherer.ask(order)).await.map_err(|_| in_doubt(why))? {
+                    Ok(Answer::Paid { payments }) if !payments.is_empty() => return Ok(Step::Paid(payments)),
+                    Ok(Answer::Sign { bodies }) if !bodies.is_empty() => {
+                        return bodies
+                            .into_iter()
+                            .map(|it| order.check(it))
+                            .collect::<Result<_, _>>()
+                            .map(Step::Sign);
+                    }
+                    Ok(Answer::Paid { .. } | Answer::Sign { .. }) => {
+                        (PAUSE, "the index's answer is empty".into())
+                    }
+                    Ok(Answer::Refused { error, payees_paid }) => {
+                        return Err(TransferError::Refused {
+                            code: error.code,
+                            message: error.message,
+                            payees_paid,
+                        });
+                    }
+                    Ok(Answer::Wait { reason, retry_after_ms, after }) => {
+                        order.after = after.or(order.after.take());
+                        (Duration::from_millis(retry_after_ms), reason)
+                    }
+                    Err(Failure { retry: true, message, .. }) => (PAUSE, message),
+                    Err(Failure { code, message, .. }) => {
+                        return Err(IndexError::Refused { code, message }.into());
+                    }
+                };
             pause(wait, deadline, &why).await?;
         }
     }

@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tollgate_payment::{Address, Amount, Asset, MAX_REFERENCE_BYTES, Output, Payment, PaymentId, PaymentKind};
+use tollgate_payment::{
+    Address, Amount, Asset, MAX_REFERENCE_BYTES, Output, Payment, PaymentId, PaymentKind,
+};
 
 use super::TransferError;
 use crate::index::refund_reference;
@@ -108,9 +110,15 @@ pub(crate) struct Body {
 }
 
 impl Order {
-    pub fn payout(from: Address, payees: &[(Address, Amount)], details: Details) -> Result<Self, TransferError> {
+    pub fn payout(
+        from: Address,
+        payees: &[(Address, Amount)],
+        details: Details,
+    ) -> Result<Self, TransferError> {
         if !(1..=MAX_PAYEES).contains(&payees.len()) || details.reference.len() > MAX_REFERENCE_BYTES {
-            return Err(TransferError::Invalid("a transfer has 1 to 100,000 payees, and a reference of up to 64 bytes"));
+            return Err(TransferError::Invalid(
+                "a transfer has 1 to 100,000 payees, and a reference of up to 64 bytes",
+            ));
         }
         let to = payees.iter().map(|&(address, amount)| Payee { address, amount }).collect();
         Self::new(from, details.key, details.asset, Terms::Payout { to, reference: details.reference })
@@ -152,7 +160,8 @@ impl Order {
     }
 
     fn is_paid_by(&self, payment: &Payment, first: usize, count: usize) -> bool {
-        let paid = || payment.outputs().take(count).map(|Output { owner, amount, .. }| (Address(owner), amount));
+        let paid =
+            || payment.outputs().take(count).map(|Output { owner, amount, .. }| (Address(owner), amount));
         match &self.terms {
             Terms::Payout { to, reference } => {
                 let wanted = to.get(first..first + count);
@@ -186,10 +195,12 @@ mod tests {
             let (item, refund) = (&case["item"], &case["item"]["refund"]);
             let reference = hex::decode(item["reference_hex"].as_str().unwrap_or_default()).unwrap();
             let asset = read::<Option<Asset>>(&item["asset"]).unwrap_or_default();
-            let (from, details) = (read(&item["from"]), Details { key: read(&item["key"]), asset, reference });
+            let (from, details) =
+                (read(&item["from"]), Details { key: read(&item["key"]), asset, reference });
             let order = match item["to"].as_array() {
                 Some(to) => {
-                    let payees = Vec::from_iter(to.iter().map(|it| (read(&it["address"]), read(&it["amount"]))));
+                    let payees =
+                        Vec::from_iter(to.iter().map(|it| (read(&it["address"]), read(&it["amount"]))));
                     Order::payout(from, &payees, details)
                 }
                 None => {

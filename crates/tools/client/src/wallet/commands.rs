@@ -253,7 +253,9 @@ impl Args {
                     eprintln!("{NO_HISTORY}");
                 }
                 let others = match search {
-                    Search::Complete => self.index()?.balances(Address(wallet.owner())).await.unwrap_or_default(),
+                    Search::Complete => {
+                        self.index()?.balances(Address(wallet.owner())).await.unwrap_or_default()
+                    }
                     Search::Incomplete(_) => BTreeMap::new(),
                 };
                 balance(&wallet, &search, others)
@@ -301,7 +303,8 @@ impl Args {
                 let balance = wallet.balance().to_string();
                 let (received, held) = (wallet.asset().show(amount), wallet.asset().show(&balance));
                 let text = format!("received {received}\nbalance {held} {ON_RECORD}");
-                let json = in_asset(wallet.asset(), json!({ "coin": coin, "amount": amount, "balance": balance }));
+                let json =
+                    in_asset(wallet.asset(), json!({ "coin": coin, "amount": amount, "balance": balance }));
                 return Ok((WalletReport { text, json }, Sequel::Received(wallet)));
             }
             WalletCommand::Resume => {
@@ -321,7 +324,9 @@ impl Args {
             WalletCommand::Lookup { id, owner, amount, .. } if id.contains(':') => {
                 let (client, coin) = (self.client()?, id.parse()?);
                 let state = match owner.zip(*amount) {
-                    Some((Address(owner), amount)) => client.coin(Input::new(coin, owner, amount).of(self.asset())).await?,
+                    Some((Address(owner), amount)) => {
+                        client.coin(Input::new(coin, owner, amount).of(self.asset())).await?
+                    }
                     None => client.coin_by_id(coin).await?,
                 };
                 coin_report(coin, state)
@@ -392,9 +397,7 @@ fn balance(wallet: &Wallet, search: &Search, mut others: BTreeMap<Asset, u128>) 
     let mut lines = vec![match search {
         Search::Complete => format!("balance {held}"),
         Search::Incomplete(why) => {
-            format!(
-                "balance {held} or more, since the wallet could not ask the index for other coins: {why}"
-            )
+            format!("balance {held} or more, since the wallet could not ask the index for other coins: {why}")
         }
     }];
     lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.money())));
@@ -406,7 +409,8 @@ fn balance(wallet: &Wallet, search: &Search, mut others: BTreeMap<Asset, u128>) 
     });
     let mut json = in_asset(wallet.asset(), json);
     if !others.is_empty() {
-        let listed = others.into_iter().map(|(asset, held)| in_asset(asset, json!({ "balance": held.to_string() })));
+        let listed =
+            others.into_iter().map(|(asset, held)| in_asset(asset, json!({ "balance": held.to_string() })));
         json["other_assets"] = listed.collect();
     }
     WalletReport { text: lines.join("\n"), json }
@@ -418,7 +422,10 @@ fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
     let mut lines = vec![format!("accepted {}", payment.id())];
     lines.extend(coins.iter().map(|coin| made(coin, wallet)));
     lines.push(format!("balance {} {ON_RECORD}", wallet.asset().show(&balance)));
-    let json = in_asset(wallet.asset(), json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance }));
+    let json = in_asset(
+        wallet.asset(),
+        json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance }),
+    );
     WalletReport { text: lines.join("\n"), json }
 }
 

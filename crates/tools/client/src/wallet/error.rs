@@ -136,7 +136,9 @@ pub enum WalletError {
     MayReturn(PaymentId),
     #[error("the coin is worth {paid}, and {due} is due")]
     Underpaid { paid: Amount, due: Amount },
-    #[error("the coin is already spent, or is not one of that amount and asset to the address that was expected")]
+    #[error(
+        "the coin is already spent, or is not one of that amount and asset to the address that was expected"
+    )]
     SpentOrMissing,
     #[error("there is no such coin, so far")]
     NoSuchCoin,

@@ -255,12 +255,11 @@ impl Wallet {
         let is_real = |coin: &Input| made().any(|it| it == *coin) || self.was_offered(*coin);
         let coin = unspent.or(candidates.into_iter().find(is_real)).ok_or(WalletError::SpentOrMissing)?;
         let paid = match &parent {
-            Some(parent) if coin.owner == self.owner() => {
-                parent.paid_to(coin.owner, self.asset)
-            }
+            Some(parent) if coin.owner == self.owner() => parent.paid_to(coin.owner, self.asset),
             _ => amount.get(),
         };
-        let first_coin = made().find(|it| (it.owner, it.asset) == (self.owner(), self.asset)).map(|it| it.coin);
+        let first_coin =
+            made().find(|it| (it.owner, it.asset) == (self.owner(), self.asset)).map(|it| it.coin);
         Ok(Offer { coin, is_unspent: unspent.is_some(), paid, first_coin, timestamp_us, parent })
     }
 }

@@ -31,8 +31,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollgate_payment::{
-    Address, Amount, Asset, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PaymentKind, PublicKey,
-    RejectReason, Rejection, SecretKey, SignedPayment,
+    Address, Amount, Asset, CoinId, Draft, Input, Issuer, Ledger, Output, Payment, PaymentId, PaymentKind,
+    PublicKey, RejectReason, Rejection, SecretKey, SignedPayment,
 };
 
 pub use commands::{Args, IssuerArgs, read_issuer, run};
@@ -190,7 +190,12 @@ impl Wallet {
     }
 
     /// Like [`Wallet::open`], for any asset. The wallet then pays, receives and counts only that one.
-    pub async fn open_in(asset: Asset, folder: &Path, client: Client, index: Option<Index>) -> Result<Self, WalletError> {
+    pub async fn open_in(
+        asset: Asset,
+        folder: &Path,
+        client: Client,
+        index: Option<Index>,
+    ) -> Result<Self, WalletError> {
         let key = Self::key(folder)?;
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
         let ledger = client.ledger().await?;
@@ -234,7 +239,9 @@ impl Wallet {
     /// The other assets in which this folder has a payment in doubt.
     pub fn in_doubt_elsewhere(&self) -> Result<Vec<Asset>, WalletError> {
         let mut in_doubt = Vec::new();
-        for asset in files::recorded_assets(&self.folder, self.ledger.id)?.into_iter().filter(|it| *it != self.asset) {
+        for asset in
+            files::recorded_assets(&self.folder, self.ledger.id)?.into_iter().filter(|it| *it != self.asset)
+        {
             let holdings: Holdings = files::load(&files::record(&self.folder, self.ledger.id, asset))?;
             in_doubt.extend((!holdings.in_doubt.is_empty()).then_some(asset));
         }

@@ -7,9 +7,7 @@
 
 use futures::future::join_all;
 use tokio::time::Instant;
-use tollgate_payment::{
-    Amount, Draft, Input, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment,
-};
+use tollgate_payment::{Amount, Draft, Input, PaymentId, PublicKey, RANDOM_NONCES, SecretKey, SignedPayment};
 
 use super::invoices::Offer;
 use super::once::{in_time, unless_beaten};

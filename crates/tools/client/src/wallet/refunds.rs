@@ -28,7 +28,11 @@ impl Wallet {
             return Err(WalletError::NotIncome);
         }
         let owner = to.map(|it| it.0).or(signed.sole_payer()).ok_or(WalletError::NoOnePayer)?;
-        let first_coin = signed.payment().coins().find(|it| (it.owner, it.asset) == (self.owner(), self.asset)).map(|it| it.coin);
+        let first_coin = signed
+            .payment()
+            .coins()
+            .find(|it| (it.owner, it.asset) == (self.owner(), self.asset))
+            .map(|it| it.coin);
         let (reference, deadline) = (refund_reference(id), self.deadline());
         loop {
             in_time(deadline)?;
@@ -75,7 +79,10 @@ impl Wallet {
         for refund in self.earlier(&refund_reference(id), deadline).await? {
             let outputs = refund.outputs.as_ref().ok_or_else(|| refund.refusal())?.iter();
             left = left.saturating_sub(
-                outputs.filter(|it| it.owner != self.owner() && it.asset == self.asset).map(|it| it.amount.get()).sum(),
+                outputs
+                    .filter(|it| it.owner != self.owner() && it.asset == self.asset)
+                    .map(|it| it.amount.get())
+                    .sum(),
             );
         }
         Ok(left)

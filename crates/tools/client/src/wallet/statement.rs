@@ -34,6 +34,9 @@ fn line(entry: &Entry) -> String {
     };
     let (balance, reference) = (entry.balance.map(String::from), show_reference(&entry.reference));
     let Entry { time, id, .. } = entry;
-    let line = format!("{time}  {id}  {amount:>8}  balance {}  {reference}", entry.asset.show(balance.unwrap_or_default()));
+    let line = format!(
+        "{time}  {id}  {amount:>8}  balance {}  {reference}",
+        entry.asset.show(balance.unwrap_or_default())
+    );
     line.trim_end().into()
 }

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tollgate/v1/feed.proto\x12\x0btollgate.v1\"\xa6\x01\n\x0b\x46\x65\x65\x64Request\x12\'\n\x06\x63ursor\x18\x01 \x01(\x0b\x32\x17.tollgate.v1.FeedCursor\x12\x0e\n\x06owners\x18\x02 \x03(\x0c\x12-\n\x0bowner_range\x18\x03 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\x14\n\x0ctoken_owners\x18\x04 \x01(\x08\x12\x19\n\x11may_skip_archived\x18\x05 \x01(\x08\"*\n\x0bPrefixRange\x12\r\n\x05\x66irst\x18\x01 \x01(\x07\x12\x0c\n\x04last\x18\x02 \x01(\x07\"\xb1\x01\n\nFeedCursor\x12\x0e\n\x06ledger\x18\x01 \x01(\x0c\x12\'\n\x05range\x18\x02 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\r\n\x05since\x18\x03 \x01(\x04\x12&\n\x06places\x18\x04 \x03(\x0b\x32\x16.tollgate.v1.FeedPlace\x12\r\n\x05\x62\x65gan\x18\x05 \x01(\x04\x12\x16\n\tissued_in\x18\x06 \x01(\rH\x00\x88\x01\x01\x42\x0c\n\n_issued_in\"\x8a\x01\n\tFeedPlace\x12\r\n\x05\x65poch\x18\x01 \x01(\r\x12\'\n\x05range\x18\x02 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x0e\n\x06serial\x18\x04 \x01(\x04\x12\x11\n\twatermark\x18\x05 \x01(\x04\x12\x10\n\x08is_ended\x18\x06 \x01(\x08\"\xbc\x01\n\tFeedBatch\x12&\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x16.tollgate.v1.FeedPlace\x12*\n\x08payments\x18\x02 \x03(\x0b\x32\x18.tollgate.v1.FeedPayment\x12%\n\x05\x61\x66ter\x18\x03 \x03(\x0b\x32\x16.tollgate.v1.FeedPlace\x12\x0e\n\x06ledger\x18\x04 \x01(\x0c\x12\x16\n\tissued_in\x18\x05 \x01(\rH\x00\x88\x01\x01\x42\x0c\n\n_issued_in\"L\n\x0b\x46\x65\x65\x64Payment\x12\n\n\x02id\x18\x01 \x01(\x0c\x12\x0e\n\x06serial\x18\x02 \x01(\x04\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x0e\n\x06signed\x18\x04 \x01(\x0c\x32\x42\n\x04\x46\x65\x65\x64\x12:\n\x04Read\x12\x18.tollgate.v1.FeedRequest\x1a\x16.tollgate.v1.FeedBatch0\x01\x42@\n\x0btollgate.v1B\tFeedProtoP\x01Z$tollgate.example/tollgate/tollgatev1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tollgate/v1/feed.proto\x12\x0btollgate.v1\"\xbb\x01\n\x0b\x46\x65\x65\x64Request\x12\'\n\x06\x63ursor\x18\x01 \x01(\x0b\x32\x17.tollgate.v1.FeedCursor\x12\x0e\n\x06owners\x18\x02 \x03(\x0c\x12-\n\x0bowner_range\x18\x03 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\x14\n\x0ctoken_owners\x18\x04 \x01(\x08\x12\x19\n\x11may_skip_archived\x18\x05 \x01(\x08\x12\x13\n\x0bmax_version\x18\x06 \x01(\r\"*\n\x0bPrefixRange\x12\r\n\x05\x66irst\x18\x01 \x01(\x07\x12\x0c\n\x04last\x18\x02 \x01(\x07\"\xb1\x01\n\nFeedCursor\x12\x0e\n\x06ledger\x18\x01 \x01(\x0c\x12\'\n\x05range\x18\x02 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\r\n\x05since\x18\x03 \x01(\x04\x12&\n\x06places\x18\x04 \x03(\x0b\x32\x16.tollgate.v1.FeedPlace\x12\r\n\x05\x62\x65gan\x18\x05 \x01(\x04\x12\x16\n\tissued_in\x18\x06 \x01(\rH\x00\x88\x01\x01\x42\x0c\n\n_issued_in\"\x8a\x01\n\tFeedPlace\x12\r\n\x05\x65poch\x18\x01 \x01(\r\x12\'\n\x05range\x18\x02 \x01(\x0b\x32\x18.tollgate.v1.PrefixRange\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x0e\n\x06serial\x18\x04 \x01(\x04\x12\x11\n\twatermark\x18\x05 \x01(\x04\x12\x10\n\x08is_ended\x18\x06 \x01(\x08\"\xbc\x01\n\tFeedBatch\x12&\n\x06\x62\x65\x66ore\x18\x01 \x01(\x0b\x32\x16.tollgate.v1.FeedPlace\x12*\n\x08payments\x18\x02 \x03(\x0b\x32\x18.tollgate.v1.FeedPayment\x12%\n\x05\x61\x66ter\x18\x03 \x03(\x0b\x32\x16.tollgate.v1.FeedPlace\x12\x0e\n\x06ledger\x18\x04 \x01(\x0c\x12\x16\n\tissued_in\x18\x05 \x01(\rH\x00\x88\x01\x01\x42\x0c\n\n_issued_in\"L\n\x0b\x46\x65\x65\x64Payment\x12\n\n\x02id\x18\x01 \x01(\x0c\x12\x0e\n\x06serial\x18\x02 \x01(\x04\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x0e\n\x06signed\x18\x04 \x01(\x0c\x32\x42\n\x04\x46\x65\x65\x64\x12:\n\x04Read\x12\x18.tollgate.v1.FeedRequest\x1a\x16.tollgate.v1.FeedBatch0\x01\x42@\n\x0btollgate.v1B\tFeedProtoP\x01Z$tollgate.example/tollgate/tollgatev1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,17 +33,17 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\013tollgate.v1B\tFeedProtoP\001Z$tollgate.example/tollgate/tollgatev1'
   _globals['_FEEDREQUEST']._serialized_start=40
-  _globals['_FEEDREQUEST']._serialized_end=206
-  _globals['_PREFIXRANGE']._serialized_start=208
-  _globals['_PREFIXRANGE']._serialized_end=250
-  _globals['_FEEDCURSOR']._serialized_start=253
-  _globals['_FEEDCURSOR']._serialized_end=430
-  _globals['_FEEDPLACE']._serialized_start=433
-  _globals['_FEEDPLACE']._serialized_end=571
-  _globals['_FEEDBATCH']._serialized_start=574
-  _globals['_FEEDBATCH']._serialized_end=762
-  _globals['_FEEDPAYMENT']._serialized_start=764
-  _globals['_FEEDPAYMENT']._serialized_end=840
-  _globals['_FEED']._serialized_start=842
-  _globals['_FEED']._serialized_end=908
+  _globals['_FEEDREQUEST']._serialized_end=227
+  _globals['_PREFIXRANGE']._serialized_start=229
+  _globals['_PREFIXRANGE']._serialized_end=271
+  _globals['_FEEDCURSOR']._serialized_start=274
+  _globals['_FEEDCURSOR']._serialized_end=451
+  _globals['_FEEDPLACE']._serialized_start=454
+  _globals['_FEEDPLACE']._serialized_end=592
+  _globals['_FEEDBATCH']._serialized_start=595
+  _globals['_FEEDBATCH']._serialized_end=783
+  _globals['_FEEDPAYMENT']._serialized_start=785
+  _globals['_FEEDPAYMENT']._serialized_end=861
+  _globals['_FEED']._serialized_start=863
+  _globals['_FEED']._serialized_end=929
 # @@protoc_insertion_point(module_scope)

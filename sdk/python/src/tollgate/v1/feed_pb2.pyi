@@ -7,18 +7,20 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class FeedRequest(_message.Message):
-    __slots__ = ("cursor", "owners", "owner_range", "token_owners", "may_skip_archived")
+    __slots__ = ("cursor", "owners", "owner_range", "token_owners", "may_skip_archived", "max_version")
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     OWNERS_FIELD_NUMBER: _ClassVar[int]
     OWNER_RANGE_FIELD_NUMBER: _ClassVar[int]
     TOKEN_OWNERS_FIELD_NUMBER: _ClassVar[int]
     MAY_SKIP_ARCHIVED_FIELD_NUMBER: _ClassVar[int]
+    MAX_VERSION_FIELD_NUMBER: _ClassVar[int]
     cursor: FeedCursor
     owners: _containers.RepeatedScalarFieldContainer[bytes]
     owner_range: PrefixRange
     token_owners: bool
     may_skip_archived: bool
-    def __init__(self, cursor: _Optional[_Union[FeedCursor, _Mapping]] = ..., owners: _Optional[_Iterable[bytes]] = ..., owner_range: _Optional[_Union[PrefixRange, _Mapping]] = ..., token_owners: _Optional[bool] = ..., may_skip_archived: _Optional[bool] = ...) -> None: ...
+    max_version: int
+    def __init__(self, cursor: _Optional[_Union[FeedCursor, _Mapping]] = ..., owners: _Optional[_Iterable[bytes]] = ..., owner_range: _Optional[_Union[PrefixRange, _Mapping]] = ..., token_owners: _Optional[bool] = ..., may_skip_archived: _Optional[bool] = ..., max_version: _Optional[int] = ...) -> None: ...
 
 class PrefixRange(_message.Message):
     __slots__ = ("first", "last")
