@@ -1,6 +1,7 @@
 # Fixed bugs
 
 - [With one replica, a muster asked nobody](a-muster-of-nobody.md)
+- [A test's pause of a node took effect late](a-pause-that-came-late.md)
 - [A plan took itself for another restore](a-plan-was-its-own-rival.md)
 - [A client could delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [`witness abandon` of a whole trio reported success and did nothing](abandoning-a-whole-trio.md)

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::spec::{PortKind, Spec};
 
@@ -178,8 +179,14 @@ impl LocalNode {
         self.exit_status()
     }
 
+    /// Freezes the process, and waits until all its threads have stopped. The signal goes to one thread, and the others
+    /// run on for as long as that one waits for a core.
     pub fn pause(&mut self) {
         self.signal(Signal::STOP);
+        if let (true, Some(process)) = (self.is_running(), &self.process) {
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let _ = retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(process)), until));
+        }
     }
 
     pub fn resume(&mut self) {
