@@ -22,7 +22,7 @@ mod tenure;
 mod trace;
 mod tuning;
 
-pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
+pub use offers::{Granted, MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, write_time};
 pub use protocol::{
     Grant, Obstacle, Op, QUIET_FORMAT, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting,

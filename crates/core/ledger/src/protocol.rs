@@ -166,14 +166,6 @@ impl Write {
         matches!(self, Self::Commit { payment, .. } if !payment.is_intact())
     }
 
-    /// Starts to fetch a Commit's payment into the cache.
-    #[inline]
-    pub(crate) fn prefetch_payment(&self) {
-        if let Self::Commit { payment, .. } = self {
-            crate::prefetch(&payment.submission()[..]);
-        }
-    }
-
     /// The same, but sharing no memory with the message that brought it. Otherwise one small write could keep a large message.
     pub fn detached(mut self) -> Self {
         if let Self::Commit { payment, .. } = &mut self {
@@ -187,11 +179,19 @@ impl Write {
     #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Commit { payment, .. } => 64 + payment.submission().len(),
-            Self::Claim { .. } => 128,
+            Self::Commit { payment, .. } => commit_bytes(payment.submission()),
+            Self::Claim { .. } => CLAIM_BYTES,
             _ => 48,
         }
     }
+}
+
+/// See [`Write::size_bytes`].
+pub(crate) const CLAIM_BYTES: usize = 128;
+
+#[inline]
+pub(crate) fn commit_bytes(submission: &[u8]) -> usize {
+    64 + submission.len()
 }
 
 impl Read {

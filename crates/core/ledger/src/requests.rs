@@ -3,15 +3,18 @@
 //! A validator encodes each request once. Those bytes are its own record for sending it again, and are copied into the message. The
 //! requests of an ordinary payment have fixed layouts, and are read in place. All others are in borsh.
 
+mod ordinary;
+
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
 use tollgate_coins::prefetch_at;
-use tollgate_payment::{Amount, Asset, Checksum, CoinId, Input, Payment, PaymentId, PublicKey};
+use tollgate_payment::{Checksum, CoinId, Payment, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, Timestamp};
 
+pub(crate) use self::ordinary::{CommitView, Ordinary};
 use crate::{Grant, Op, Read, ShardRequest, Ticket, Waiting, Write};
 
 /// A request begins with its length (4 bytes), call (8), client (4), limit on waiting (2), flags and kind.
@@ -54,10 +57,7 @@ pub struct RequestCopier {
 
 /// One request, not yet decoded.
 #[derive(Clone, Copy)]
-pub struct RequestView<'a> {
-    header: &'a [u8; HEADER_BYTES],
-    body: &'a [u8],
-}
+pub struct RequestView<'a>(&'a [u8]);
 
 /// The requests of a batch.
 #[derive(Clone)]
@@ -83,6 +83,40 @@ impl Requests {
         )
     }
 
+    /// A batch of this one request, which shares the memory of the whole.
+    #[inline]
+    pub(crate) fn only(&self, view: RequestView) -> Self {
+        Self(self.0.slice_ref(view.0))
+    }
+
+    /// The same batch, in memory of its own.
+    pub(crate) fn detached(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+
+    /// Whether both are the same piece of memory.
+    #[inline]
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        std::ptr::eq(&self.0[..], &other.0[..])
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        crate::prefetch(&self.0[..]);
+    }
+
+    /// The view must be of this batch.
+    #[inline]
+    pub(crate) fn offset_of(&self, view: RequestView) -> usize {
+        view.0.as_ptr().addr() - self.0.as_ptr().addr()
+    }
+
+    /// `offset` must be where a request begins.
+    #[inline]
+    pub(crate) fn view_at(&self, offset: usize) -> RequestView<'_> {
+        RequestViews(&self.0[offset..]).next().expect("a request was read there")
+    }
+
     /// The view must be of this batch, whose memory a payment will share.
     #[inline(always)]
     pub fn decode(&self, view: RequestView) -> Option<ShardRequest> {
@@ -106,13 +140,12 @@ impl fmt::Debug for Requests {
 
 impl RequestCopier {
     #[inline]
-    pub fn push(&mut self, RequestView { header, body }: RequestView) {
-        if self.block.capacity() < self.block.len() + HEADER_BYTES + body.len() {
-            self.block.reserve(BLOCK_BYTES.max(HEADER_BYTES + body.len()));
+    pub fn push(&mut self, RequestView(bytes): RequestView) {
+        if self.block.capacity() < self.block.len() + bytes.len() {
+            self.block.reserve(BLOCK_BYTES.max(bytes.len()));
             self.block_bytes = self.block.capacity();
         }
-        self.block.extend_from_slice(header);
-        self.block.extend_from_slice(body);
+        self.block.extend_from_slice(bytes);
     }
 
     /// Of the requests since the last [`Self::take`].
@@ -263,38 +296,75 @@ impl<'a> Iterator for RequestViews<'a> {
     #[inline]
     fn next(&mut self) -> Option<RequestView<'a>> {
         let length = u32::from_le_bytes(*self.0.first_chunk()?);
-        let (header, body) = self.0.split_off(..length as usize)?.split_first_chunk()?;
-        Some(RequestView { header, body })
+        self.0.split_off(..length as usize).filter(|it| it.len() >= HEADER_BYTES).map(RequestView)
     }
 }
 
-impl RequestView<'_> {
+impl<'a> RequestView<'a> {
+    #[inline(always)]
+    fn header(&self) -> &'a [u8; HEADER_BYTES] {
+        self.0.first_chunk().expect("it has a header")
+    }
+
+    #[inline(always)]
+    fn body(&self) -> Fields<'a> {
+        Fields(&self.0[HEADER_BYTES..])
+    }
+
+    #[inline(always)]
+    fn has(&self, flag: u8) -> bool {
+        self.header()[18] & flag != 0
+    }
+
     #[inline]
     pub fn call(&self) -> u64 {
-        u64::from_le_bytes(*self.header[4..].first_chunk().expect("it is in the header"))
+        u64::from_le_bytes(*self.header()[4..].first_chunk().expect("it is in the header"))
+    }
+
+    #[inline]
+    pub(crate) fn client(&self) -> ClientId {
+        ClientId(u32::from_le_bytes(*self.header()[12..].first_chunk().expect("it is in the header")))
+    }
+
+    /// It lacks the seniority, which only a request in borsh can have.
+    #[inline]
+    pub(crate) fn waiting(&self) -> Waiting {
+        let [.., low, high, _, _] = *self.header();
+        Waiting {
+            empty_handed: self.has(EMPTY_HANDED),
+            seniority: None,
+            is_slowed: self.has(IS_SLOWED),
+            limit_ms: u16::from_le_bytes([low, high]),
+            is_quiet: self.has(IS_QUIET),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_offered(&self) -> bool {
+        self.has(IS_OFFERED)
     }
 
     /// The payment and the ticket, if the request is an offered Commit or may complete one.
     #[inline]
     pub fn offer(&self) -> Option<(PaymentId, Ticket)> {
-        let [.., flags, kind] = *self.header;
+        let [.., flags, kind] = *self.header();
         let is_about_offer =
             matches!((kind, flags & IS_OFFERED), (GRANT | COMMIT_OFFER, _) | (COMMIT, IS_OFFERED));
-        is_about_offer.then(|| Fields(self.body).attempt()).flatten()
+        is_about_offer.then(|| self.body().attempt()).flatten()
     }
 
     /// False only if it is surely no step of an attempt at a payment that passes the test.
     #[inline]
     pub fn may_attempt(&self, test: impl FnOnce(&PaymentId) -> bool) -> bool {
-        match self.header {
-            [.., ..=COMMIT_OFFER] => Fields(self.body).id().is_some_and(|id| test(&id)),
+        match self.header() {
+            [.., ..=COMMIT_OFFER] => self.body().id().is_some_and(|id| test(&id)),
             [.., kind] => *kind == OTHER,
         }
     }
 
     #[inline]
     pub fn is_urgent(&self) -> bool {
-        match self.header {
+        match self.header() {
             [.., OTHER] => self.decode().is_some_and(|request| request.op.is_urgent()),
             [.., kind] => *kind != SETTLE,
         }
@@ -307,54 +377,34 @@ impl RequestView<'_> {
 
     #[inline(always)]
     fn decode_with(&self, keep: impl FnOnce(&[u8]) -> Bytes) -> Option<ShardRequest> {
-        let (mut header, mut body) = (Fields(&self.header[4..]), Fields(self.body));
-        let (call, client) = (header.number()?, ClientId(u32::from_le_bytes(header.take()?)));
-        let (limit_ms, [flags, kind]) = (u16::from_le_bytes(header.take()?), header.take()?);
-        let (empty_handed, is_slowed) = (flags & EMPTY_HANDED != 0, flags & IS_SLOWED != 0);
-        let is_quiet = flags & IS_QUIET != 0;
-        let mut waiting = Waiting { empty_handed, seniority: None, is_slowed, limit_ms, is_quiet };
-        let as_op = |write| if flags & IS_OFFERED != 0 { Op::Offer(write) } else { Op::Write(write) };
-        let checksum = if flags & HAS_CHECKSUM != 0 { Some(body.last_checksum()?) } else { None };
-        let op = match kind {
-            CLAIM => {
-                let ((payment, ticket), coin, owner) =
-                    (body.attempt()?, body.coin()?, PublicKey(body.take()?));
-                let amount = Amount::new(body.number()?)?;
-                let asset =
-                    if body.0.is_empty() { Asset::FOUNDING } else { Asset::from_bytes(body.take()?)? };
-                let input = Input { coin, owner, amount, asset };
-                as_op(Write::Claim { payment, ticket, input })
-            }
-            COMMIT => {
-                let ((id, ticket), after) = (body.attempt()?, Timestamp(body.number()?));
-                let claims = usize::from(u16::from_le_bytes(body.take()?));
-                let (positions, submission) = body.0.split_at_checked(2 * claims)?;
-                let claimed = positions.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
-                as_op(Write::Commit {
-                    payment: Payment::from_peer(id, keep(submission))?.with_checksum(checksum),
-                    ticket,
-                    claimed,
-                    after,
-                })
-            }
-            GRANT => {
-                let (payment, ticket) = body.attempt()?;
-                Op::Grant(Grant { payment, ticket, coin: body.coin()?, watermark: Timestamp(body.number()?) })
-            }
+        let (mut waiting, mut body) = (self.waiting(), self.body());
+        let as_op = |write| if self.is_offered() { Op::Offer(write) } else { Op::Write(write) };
+        let op = match self.header()[19] {
             COMMIT_OFFER => {
                 let (payment, ticket) = body.attempt()?;
                 Op::CommitOffer { payment, ticket, after: Timestamp(body.number()?) }
             }
-            SETTLE => Op::Write(Write::Settle { coin: body.coin()? }),
             STATUS => Op::Read(Read::Status(body.id()?)),
             OTHER => {
+                let checksum = if self.has(HAS_CHECKSUM) { Some(body.last_checksum()?) } else { None };
                 let op;
                 (waiting.seniority, op) = decode_other(body.0, checksum)?;
                 op
             }
-            _ => return None,
+            _ => match self.ordinary()? {
+                Ordinary::Claim(it) => {
+                    as_op(Write::Claim { payment: it.payment(), ticket: it.ticket(), input: it.input() })
+                }
+                Ordinary::Commit(it @ CommitView { payment, ticket, after, .. }) => {
+                    let kept = Payment::of_parts(payment.id(), keep(payment.submission()));
+                    let (payment, claimed) = (kept.with_checksum(payment.checksum()), it.claimed().collect());
+                    as_op(Write::Commit { payment, ticket, claimed, after })
+                }
+                Ordinary::Grant(grant) => Op::Grant(grant),
+                Ordinary::Settle(coin) => Op::Write(Write::Settle { coin }),
+            },
         };
-        Some(ShardRequest { call, client, waiting, op })
+        Some(ShardRequest { call: self.call(), client: self.client(), waiting, op })
     }
 }
 
@@ -407,7 +457,7 @@ impl Fields<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_payment::{Draft, Output};
+    use tollgate_payment::{Amount, Draft, Output, PublicKey};
 
     use super::*;
 

@@ -13,17 +13,39 @@ use tollgate_topology::{ClientId, IdRange, Incarnation, Now};
 use crate::Divergence;
 use crate::bounds::Rise;
 use crate::proposer::{Capacity, Ceiling, Proposer, Replies};
+use crate::requests::Ordinary;
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    CoinQuota, Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardRequest, ShardState,
-    ShardStats, SpoolLimits, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
+    CoinQuota, Grant, LedgerTuning, Op, Read, RequestView, Requester, Requests, ShardReply, ShardRequest,
+    ShardState, ShardStats, SpoolLimits, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks,
+    Write,
 };
 
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
+
+/// The requests that a replica has taken while it led, and the prefixes of a sample of the latest.
+#[derive(Default)]
+struct Load {
+    requests: u64,
+    prefixes: Vec<u32>,
+}
+
+impl Load {
+    #[inline(always)]
+    fn count(&mut self, prefix: impl FnOnce() -> u32) {
+        self.requests += 1;
+        if self.requests.is_multiple_of(SAMPLE_EVERY) {
+            match self.prefixes.get_mut((self.requests / SAMPLE_EVERY) as usize % SAMPLES) {
+                Some(sample) => *sample = prefix(),
+                None => self.prefixes.push(prefix()),
+            }
+        }
+    }
+}
 
 /// A claim that is being resolved. It has a prefix in each of the two shards that this needs: the coin's shard and the
 /// home.
@@ -55,7 +77,7 @@ pub struct Shard<H> {
     /// The oldest claim for each value of the first byte of its holder's ID. Grouping them keeps the claims of one home
     /// that is down from hiding all the others.
     old_claims: BTreeMap<u8, OldClaim>,
-    sampled_prefixes: Vec<u32>,
+    load: Load,
     next_look_at_claims: Now,
     next_resolve_as_follower: Now,
     /// Whether the state has been restored from a checkpoint since the claims were last scanned.
@@ -85,7 +107,7 @@ impl<H: History> Shard<H> {
             uploader: Uploader::default(),
             sealer: Sealer::default(),
             old_claims: BTreeMap::new(),
-            sampled_prefixes: Vec::new(),
+            load: Load::default(),
             next_look_at_claims: Now::ZERO,
             next_resolve_as_follower: Now::ZERO,
             restored: false,
@@ -99,51 +121,58 @@ impl<H: History> Shard<H> {
 
     /// Fetches into the cache what a leader needs to [take](Self::take) these requests. The more that are given at once,
     /// the more of their cache misses overlap.
-    pub fn warm(&self, requests: &Requests) {
+    pub fn warm<'a>(&self, batches: impl Iterator<Item = &'a Requests>) {
         if let Some(proposer) = &self.proposer {
-            proposer.warm_offers(requests);
+            proposer.warm_offers(batches);
         }
     }
 
     /// Takes requests from a validator. It returns false if this replica does not lead. Call [`Self::screen`] after
     /// the last of a turn.
-    pub fn take(
+    pub fn take(&mut self, now: Now, from: Requester, requests: &Requests) -> bool {
+        let has_diverged = self.has_diverged();
+        let Some(proposer) = &mut self.proposer else { return false };
+        proposer.has_diverged = has_diverged;
+        for view in requests.views() {
+            let is_open = !self.is_stalled && !has_diverged && !self.state.is_revoked(view.client());
+            if let Some(request) = view.ordinary().filter(|_| is_open) {
+                if !matches!(request, Ordinary::Grant(_)) {
+                    self.load.count(|| request.prefix());
+                }
+                let proposer = self.proposer.as_mut().expect("it still leads");
+                proposer.take_ordinary(now, &self.state, (from, requests), (view, request));
+            } else if let Some(request) = requests.decode(view) {
+                self.take_decoded(now, (from, requests), (view, request));
+            }
+        }
+        self.stats.offers += std::mem::take(&mut self.proposer.as_mut().expect("it still leads").offer_stats);
+        true
+    }
+
+    #[inline(never)]
+    fn take_decoded(
         &mut self,
         now: Now,
-        from: Requester,
-        requests: impl IntoIterator<Item = ShardRequest>,
-    ) -> bool {
-        let (has_diverged, is_in_doubt) = (self.has_diverged(), self.uploader.is_in_doubt());
-        for request in requests {
-            // A home in doubt may have forgotten accepting the payment, whose claims an Abort would then release.
-            let may_abort = || !is_in_doubt && matches!(request.op, Op::Write(Write::Abort { .. }));
-            if self.is_stalled && self.proposer.is_some() && request.op.expects_reply() && !may_abort() {
-                self.refuse(from, &request);
-                continue;
-            }
-            let Some(proposer) = &mut self.proposer else { return false };
-            proposer.has_diverged = has_diverged;
-            // The node that took the request has yet to hear of the revocation. Another will tell the client.
-            if self.state.is_revoked(request.client) && request.op.begins_work() {
-                let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
-                proposer.replies.entry(from).or_default().push(refusal);
-                continue;
-            }
-            // An Offer and the messages that complete it are one request's worth of load.
-            let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
-            self.stats.requests += u64::from(is_counted);
-            if is_counted && self.stats.requests.is_multiple_of(SAMPLE_EVERY) {
-                let place = (self.stats.requests / SAMPLE_EVERY) as usize % SAMPLES;
-                match self.sampled_prefixes.get_mut(place) {
-                    Some(sample) => *sample = request.op.prefix(),
-                    None => self.sampled_prefixes.push(request.op.prefix()),
-                }
-            }
-            proposer.take(now, &self.state, from, request);
+        message @ (from, _): (Requester, &Requests),
+        (view, request): (RequestView, ShardRequest),
+    ) {
+        // A home in doubt may have forgotten accepting the payment, whose claims an Abort would then release.
+        let may_abort =
+            || !self.uploader.is_in_doubt() && matches!(request.op, Op::Write(Write::Abort { .. }));
+        if self.is_stalled && request.op.expects_reply() && !may_abort() {
+            return self.refuse(from, &request);
         }
-        let Some(proposer) = &mut self.proposer else { return false };
-        self.stats.offers += std::mem::take(&mut proposer.offer_stats);
-        true
+        let proposer = self.proposer.as_mut().expect("only a leader takes requests");
+        // The node that took the request has yet to hear of the revocation. Another will tell the client.
+        if self.state.is_revoked(request.client) && request.op.begins_work() {
+            let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
+            return proposer.replies.entry(from).or_default().push(refusal);
+        }
+        // An Offer and the messages that complete it are one request's worth of load.
+        if !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. }) {
+            self.load.count(|| request.op.prefix());
+        }
+        proposer.take(now, &self.state, message, (view, request));
     }
 
     /// Screens the writes that have been [taken](Self::take). They cost less together than one by one.
@@ -369,13 +398,19 @@ impl<H: History> Shard<H> {
     pub fn stats(&self) -> ShardStats {
         let (queued_bytes, parked_bytes) =
             self.proposer.as_ref().map_or((0, 0), Proposer::bytes_queued_and_parked);
-        ShardStats { queued_bytes, parked_bytes, spool: self.state.spool().stats(), ..self.stats }
+        ShardStats {
+            requests: self.load.requests,
+            queued_bytes,
+            parked_bytes,
+            spool: self.state.spool().stats(),
+            ..self.stats
+        }
     }
 
     /// The start of a slot at which a split would leave each side a quarter or more of the recent requests.
     pub fn median_of_load(&self) -> Option<u32> {
         let range = self.state.range();
-        let mut prefixes = self.sampled_prefixes.clone();
+        let mut prefixes = self.load.prefixes.clone();
         prefixes.retain(|&prefix| range.contains_prefix(prefix));
         prefixes.sort_unstable();
         let slot_start = prefixes.get(prefixes.len() / 2)? & 0xffff_0000;

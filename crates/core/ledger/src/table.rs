@@ -59,13 +59,32 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
     /// Fetches the keys' places in the index, and starts to fetch their rows.
     pub fn prefetch_all(&self, keys: impl Iterator<Item = K>) {
-        let (hashes, fetches) =
-            (SmallVec::<[u32; 128]>::from_iter(keys.map(|key| self.hash(&key))), &mut Fetches::default());
-        hashes.iter().for_each(|&hash| fetches.add(&self.index[self.wrap(hash as usize)]));
+        self.prefetch_rows(keys, &mut SmallVec::new());
+    }
+
+    /// The same, and then shows `visit` the values that are probably theirs.
+    pub fn prefetch_and_visit(&self, keys: impl Iterator<Item = K>, mut visit: impl FnMut(&V)) {
+        let mut rows = SmallVec::new();
+        self.prefetch_rows(keys, &mut rows);
+        rows.iter().flat_map(|&row| &self.rows[row as usize]).for_each(|(_, value)| visit(value));
+    }
+
+    /// `places` has each key's hash at first, and in the end the rows that were found.
+    #[inline(always)]
+    fn prefetch_rows(&self, keys: impl Iterator<Item = K>, places: &mut SmallVec<[u32; 256]>) {
+        let fetches = &mut Fetches::default();
+        keys.for_each(|key| places.push(self.hash(&key)));
+        places.iter().for_each(|&hash| fetches.add(&self.index[self.wrap(hash as usize)]));
         fetches.flush();
-        for at in hashes.iter().filter_map(|&hash| self.search(hash, |_| true).ok()) {
-            fetches.add(&self.rows[self.index[at].row as usize]);
+        let mut found = 0;
+        for at in 0..places.len() {
+            if let Ok(link) = self.search(places[at], |_| true) {
+                places[found] = self.index[link].row;
+                fetches.add(&self.rows[places[found] as usize]);
+                found += 1;
+            }
         }
+        places.truncate(found);
     }
 
     #[inline]
@@ -80,6 +99,7 @@ impl<K: Hash + Eq, V> Table<K, V> {
         Some(self.value_at(at))
     }
 
+    #[inline]
     pub fn contains(&self, key: &K) -> bool {
         self.get(key).is_some()
     }

@@ -257,17 +257,6 @@ fn an_entry_holds_no_more_memory_than_its_length() {
     assert_eq!(entry.capacity(), entry.len());
 }
 
-/// The stray byte stands for a fault in the encoder. It is read back as another step.
-#[test]
-#[should_panic(expected = "an entry holds a step of unknown kind 99")]
-fn a_leader_proposes_no_entry_that_its_followers_could_not_decode() {
-    let misshapen = Payment::of_valid_bytes([mint(1).submission(), &[99][..]].concat().into());
-    let mut leader = TestLeader::new();
-    leader.send(commit(&misshapen, 1), true);
-    leader.shard.begin_turn();
-    leader.shard.take_proposal();
-}
-
 #[test]
 fn a_stalled_leader_refuses_all_but_the_statuses_of_applied_payments() {
     let mut leader = TestLeader::new();

@@ -106,13 +106,6 @@ impl Payment {
         Ok(Self::read(&bytes.slice(..body_length(&bytes)?))?.0)
     }
 
-    /// Checks only the layout, so that reading the payment is safe once it is known to [be intact](Self::is_intact).
-    #[inline]
-    pub fn from_peer(id: PaymentId, bytes: Bytes) -> Option<Self> {
-        let body = body_length(&bytes).ok()?;
-        (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES).then_some(Self::of_parts(id, bytes))
-    }
-
     /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
     pub fn of_valid_bytes(bytes: Bytes) -> Self {
         let mut payment = Self::of_parts(PaymentId([0; 32]), bytes);
@@ -126,6 +119,13 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     #[inline]
     pub fn of_parts(id: PaymentId, bytes: B) -> Self {
         Self { id, bytes, checksum: None }
+    }
+
+    /// Checks only the layout, so that reading the payment is safe once it is known to [be intact](Self::is_intact).
+    #[inline]
+    pub fn from_peer(id: PaymentId, bytes: B) -> Option<Self> {
+        let body = body_length(&bytes).ok()?;
+        (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES).then_some(Self::of_parts(id, bytes))
     }
 
     /// The checksum that it was given when it was read, unless that has been left behind.

@@ -69,6 +69,11 @@ impl BusyCoins {
         self.0.prefetch_all(coins.iter().copied());
     }
 
+    #[inline]
+    pub fn has(&self, coin: &CoinId) -> bool {
+        self.0.contains(coin)
+    }
+
     pub fn tag(&self, coin: &CoinId) -> Option<CoinTag> {
         Some(self.0.get(coin)?.tag)
     }

@@ -25,7 +25,7 @@ impl Ceiling {
 }
 
 /// How many coins the payment adds to its home, which has this range.
-pub(super) fn growth(range: IdRange, payment: &Payment) -> u64 {
+pub(super) fn growth(range: IdRange, payment: &Payment<&[u8]>) -> u64 {
     let freed_here = payment.inputs().filter(|input| range.contains(&input.coin.payment)).count();
     u64::from(payment.output_count()).saturating_sub(freed_here as u64)
 }
@@ -44,7 +44,8 @@ impl Capacity {
         Self { ceiling, queued_outputs: 0, is_disk_full }
     }
 
-    pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {
+    #[inline]
+    pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment<&[u8]>) -> bool {
         let Ceiling(Some(ceiling)) = self.ceiling else { return true };
         let growth = growth(state.range(), payment);
         let fits = state.coin_count() + self.queued_outputs + growth <= ceiling;

@@ -380,13 +380,14 @@ impl Proposer {
         };
         let claim = heir.write.clone();
         // A copy of the holder would prolong its claim without a break.
-        if held.holder != senior.1 && self.refusal(state, heir, false).is_none() {
+        if held.holder != senior.1 && self.refusal_of(state, heir, &state.input_tags(&claim), false).is_none()
+        {
             reached("proposer: a claim was queued behind a release");
             self.contests.mark(coin).heir = Some(senior);
             for Parked { pending, .. } in
                 self.parking.take_waiters(coin, |it| it.write == claim && !it.is_dry_run)
             {
-                self.enqueue(state.range(), &pending, &state.input_tags(&claim));
+                self.enqueue(state, &pending, &state.input_tags(&claim));
             }
         }
     }

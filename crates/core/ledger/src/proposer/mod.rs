@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{Amount, CoinId, Input, PaymentId, RetryReason};
+use tollgate_payment::{Amount, CoinId, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
@@ -51,11 +51,13 @@ use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::bounds::Rise;
-use crate::step::{Step, inputs_in};
+use crate::protocol::{CLAIM_BYTES, commit_bytes};
+use crate::requests::Ordinary;
+use crate::step::{ClaimStep, CommitStep, Step, inputs_in};
 use crate::table::Table;
 use crate::{
-    Grant, LedgerTuning, Obstacle, Offers, Op, Read, Requester, ShardReply, ShardRequest, ShardState,
-    SpoolStats, Ticket, Waiting, Write,
+    Grant, LedgerTuning, Obstacle, Offers, Op, Read, RequestView, Requester, Requests, ShardReply,
+    ShardRequest, ShardState, SpoolStats, Ticket, Waiting, Write,
 };
 
 /// The queue holds at most this many entries' worth of writes. A longer one would take longer to drain than validators
@@ -220,37 +222,44 @@ impl Proposer {
         self.pace.set_write_time(write_time);
     }
 
+    /// Takes a request that needs no decoding. The shard must not have diverged.
+    #[inline(always)]
+    pub fn take_ordinary<H: History>(
+        &mut self,
+        now: Now,
+        state: &ShardState<H>,
+        message @ (from, requests): (Requester, &Requests),
+        (view, request): (RequestView, Ordinary),
+    ) {
+        match request {
+            Ordinary::Commit(_) if view.is_offered() => {
+                let offerer = Offerer { from, call: view.call(), arrived: now };
+                let granted = self.offers.offer(now, requests.only(view), offerer);
+                self.take_granted(now, state, granted);
+            }
+            Ordinary::Claim(_) | Ordinary::Commit(_) => self.take_write(now, state, message, view),
+            Ordinary::Grant(grant) => self.take_grant(now, state, from, view.client(), grant),
+            Ordinary::Settle(coin) => self.take_settle(state, coin),
+        }
+    }
+
     pub fn take<H: History>(
         &mut self,
         now: Now,
         state: &ShardState<H>,
-        from: Requester,
-        request: ShardRequest,
+        message @ (from, _): (Requester, &Requests),
+        (view, ShardRequest { call, client, op, .. }): (RequestView, ShardRequest),
     ) {
-        let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
+        let caller = ReplyTo(op.expects_reply().then_some((from, call)));
         if self.has_diverged {
             return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
         }
-        let ShardRequest { client, waiting, op, .. } = request;
-        let (is_dry_run, is_offered) = (matches!(op, Op::DryRun(_)), matches!(op, Op::Offer(_)));
         match op {
-            Op::Offer(commit @ Write::Commit { .. }) => {
-                let granted = self.offers.offer(
-                    now,
-                    client,
-                    commit.detached(),
-                    waiting.is_quiet,
-                    Offerer { caller, client, waiting, arrived: now },
-                );
-                self.take_granted(now, state, granted);
-            }
-            Op::Grant(grant) => {
-                self.granters.note(from);
-                let granted = self.offers.grant(now, client, grant);
-                self.take_granted(now, state, granted);
-            }
+            // Only a first attempt is offered, and that is ordinary. Any Offer may be dropped.
+            Op::Offer(Write::Commit { .. }) => {}
+            Op::Grant(grant) => self.take_grant(now, state, from, client, grant),
             Op::CommitOffer { payment, ticket, after } => {
-                self.commit_offer(now, state, caller, (payment, ticket, after))
+                self.commit_offer(now, state, (from, call), (payment, ticket, after))
             }
             Op::Renew { coin, ticket } => {
                 self.contests.renew(now, coin, ticket, self.claim_age(state, &coin, now))
@@ -261,10 +270,7 @@ impl Proposer {
             }
             Op::Read(read) => self.take_read(state, caller, read),
             Op::Write(Write::Settle { coin }) => self.take_settle(state, coin),
-            Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
-                let pending = PendingWrite::new(caller, client, waiting, now, write);
-                self.take_write(state, PendingWrite { is_dry_run, is_offered, ..pending });
-            }
+            Op::Write(_) | Op::DryRun(_) | Op::Offer(_) => self.take_write(now, state, message, view),
         }
     }
 
@@ -302,7 +308,7 @@ impl Proposer {
     /// Queues a write that the leader makes itself, and not on behalf of a validator.
     pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
         let pending = PendingWrite::new(ReplyTo(None), ClientId(0), Waiting::default(), now, write);
-        self.enqueue(state.range(), &pending, &[]);
+        self.enqueue(state, &pending, &[]);
     }
 
     /// `tags` are those of the write's inputs here.
@@ -326,7 +332,7 @@ impl Proposer {
         let patience = self.patience(pending);
         let (awaited, wait, reply) = match self.judge_contest(state, pending, tags, judged) {
             Ok(()) if pending.is_dry_run => {
-                let refusal = self.refusal(state, pending, is_new);
+                let refusal = self.refusal_of(state, pending, tags, is_new);
                 let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
                 // On a slow log no holder finishes within the grace period.
                 let is_slow = reply == ShardReply::GrantedSlowly;
@@ -366,7 +372,7 @@ impl Proposer {
                 let contested = find_taken(range, &pending.write, |_, coin, _| {
                     is_rival(coin, self.busy.taker(coin)?).then_some(*coin)
                 });
-                match (contested, self.refusal(state, pending, is_new)) {
+                match (contested, self.refusal_of(state, pending, tags, is_new)) {
                     (Some(coin), _) => {
                         // The write may be waiting for a copy of itself, in which case the delay is the log's
                         // and not a rival's.
@@ -382,18 +388,11 @@ impl Proposer {
                         return pending.caller.reply(&mut self.replies, reply);
                     }
                     (None, None) => {
-                        if planted(Bug::EarlyGrant) {
-                            Step::with(&pending.write, tags, |step| {
-                                if let Step::Claim(claim) = step {
-                                    self.grant(&Sender::of(pending), claim, state.watermark());
-                                }
-                            });
-                        }
                         if let Write::Release { coin, ticket } = pending.write {
-                            self.enqueue(range, pending, tags);
+                            self.enqueue(state, pending, tags);
                             return self.queue_heir(state, coin, ticket);
                         }
-                        return self.enqueue(range, pending, tags);
+                        return self.enqueue(state, pending, tags);
                     }
                 }
             }
@@ -481,45 +480,70 @@ impl Proposer {
         }
     }
 
+    fn refusal_of<H: History>(
+        &self,
+        state: &ShardState<H>,
+        pending: &PendingWrite,
+        tags: &[CoinTag],
+        is_new: bool,
+    ) -> Option<RetryReason> {
+        let reason =
+            Step::with(&pending.write, tags, |step| self.refusal(state, step, pending.client, is_new));
+        match reason? {
+            RetryReason::ExpiryTooFar => reached("time: an expiry was too far ahead"),
+            RetryReason::TooEarly => reached("time: an input's shard was too far ahead"),
+            RetryReason::LedgerFull if self.capacity.is_disk_full => {
+                reached("spool: a payment refused for lack of disk")
+            }
+            _ => {}
+        }
+        reason
+    }
+
     /// Why the write may not enter the log now, if it may not. A write that has already waited here is not refused
     /// for the length of the queue.
+    #[inline(always)]
     fn refusal<H: History>(
         &self,
         state: &ShardState<H>,
-        PendingWrite { write, client, .. }: &PendingWrite,
+        step: Step,
+        client: ClientId,
         is_new: bool,
     ) -> Option<RetryReason> {
         // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
-        let expiring = if let Write::Reserve { key, .. } = write { Some(*key) } else { payment_of(write) };
-        if expiring.is_some_and(|id| self.timekeeper.is_too_far_ahead(&id)) {
-            reached("time: an expiry was too far ahead");
+        let expiring = match step {
+            Step::Claim(ClaimStep { payment, .. }) | Step::Plain(Write::Reserve { key: payment, .. }) => {
+                Some(payment)
+            }
+            Step::Commit(commit) => Some(commit.payment.id_in_place()),
+            _ => None,
+        };
+        if expiring.is_some_and(|id| self.timekeeper.is_too_far_ahead(id)) {
             return Some(RetryReason::ExpiryTooFar);
         }
-        let share = match write {
-            &Write::Commit { after, .. }
+        let share = match step {
+            Step::Commit(&CommitStep { after, .. })
                 if self.timekeeper.is_far_behind(after) && after > state.watermark() =>
             {
-                reached("time: an input's shard was too far ahead");
                 return Some(RetryReason::TooEarly);
             }
             // Writes that end a claim are still admitted, so that no coin stays held for lack of disk space.
-            Write::Claim { .. } | Write::Commit { .. } if self.capacity.is_disk_full => {
-                reached("spool: a payment refused for lack of disk");
+            Step::Claim(_) | Step::Commit(_) if self.capacity.is_disk_full => {
                 return Some(RetryReason::LedgerFull);
             }
-            Write::Commit { payment, .. }
+            Step::Commit(CommitStep { payment, .. })
                 if !self.capacity.admits(state, payment)
-                    || !self.growth.admits(*client, payment, state.range(), &state.makers) =>
+                    || !self.growth.admits(client, payment, state.range(), &state.makers) =>
             {
                 return Some(RetryReason::LedgerFull);
             }
             // Settles and Releases are never refused. Nobody would send them again, and there are no more of them than
             // there are claims.
-            Write::Settle { .. } | Write::Release { .. } => return None,
+            Step::Plain(Write::Settle { .. } | Write::Release { .. }) => return None,
             // A ticket's later claims get more room than its first, since refusing one would waste those already
             // admitted.
-            Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
-            Write::Commit { claimed, .. } if claimed.is_empty() => 1,
+            Step::Claim(claim) if self.last_claim != Some(claim.ticket) => 1,
+            Step::Commit(commit) if commit.claimed.is_empty() => 1,
             _ => 4,
         };
         let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
@@ -527,22 +551,43 @@ impl Proposer {
         (is_new && (is_backed_up || self.queue.bytes() >= share * room)).then_some(RetryReason::Overloaded)
     }
 
-    fn enqueue(&mut self, range: IdRange, pending: &PendingWrite, tags: &[CoinTag]) {
-        let (bytes, max_bytes) = (pending.write.size_bytes(), self.tuning.max_entry_bytes);
-        match pending.write {
-            Write::Claim { payment, ticket, input: Input { coin, .. } } => {
-                self.busy.note_queued(coin, tags[0], payment, Some(ticket));
-                self.contests.note_holder(coin, pending.waiting.seniority);
-                self.last_claim = Some(ticket);
+    /// Queues a Claim or a Commit.
+    #[inline(always)]
+    fn enqueue_taker<H: History>(&mut self, state: &ShardState<H>, step: Step, sender: Sender) {
+        let bytes = match step {
+            Step::Claim(claim) => {
+                if planted(Bug::EarlyGrant) {
+                    self.grant(&sender, claim, state.watermark());
+                }
+                self.busy.note_queued(claim.coin, claim.tag, claim.payment, Some(claim.ticket));
+                self.contests.note_holder(claim.coin, sender.waiting.seniority);
+                self.last_claim = Some(claim.ticket);
+                CLAIM_BYTES
             }
-            Write::Commit { ref payment, .. } => {
+            Step::Commit(CommitStep { payment, inputs, .. }) => {
                 let id = payment.id();
-                for (input, &tag) in inputs_in(payment, range).zip(tags) {
+                for (input, &tag) in inputs_in(payment, state.range()).zip(*inputs) {
                     self.busy.note_queued(input.coin(), tag, id, None);
                 }
                 self.accepting.get_or_insert_with(id, || ());
                 self.capacity.note_queued(payment.output_count());
                 self.parking.wake(Awaited::Parent(id), &mut self.backlog);
+                commit_bytes(payment.submission())
+            }
+            _ => unreachable!("only those take coins"),
+        };
+        self.queue.push(step, bytes, state.range(), self.tuning.max_entry_bytes);
+        self.queue.push_sender(sender);
+    }
+
+    fn enqueue<H: History>(&mut self, state: &ShardState<H>, pending: &PendingWrite, tags: &[CoinTag]) {
+        let (range, bytes, max_bytes) =
+            (state.range(), pending.write.size_bytes(), self.tuning.max_entry_bytes);
+        match pending.write {
+            Write::Claim { .. } | Write::Commit { .. } => {
+                return Step::with(&pending.write, tags, |step| {
+                    self.enqueue_taker(state, step, Sender::of(pending))
+                });
             }
             Write::Settle { coin } => return self.enqueue_settle(range, coin),
             Write::Release { coin, ticket } => {
@@ -553,8 +598,8 @@ impl Proposer {
             Write::Abort { payment, ticket } => _ = self.aborting.insert((payment, ticket)),
             _ => {}
         }
-        Step::with(&pending.write, tags, |step| self.queue.push(step, bytes, range, max_bytes));
-        self.queue.push_sender(pending);
+        self.queue.push(Step::Plain(&pending.write), bytes, range, max_bytes);
+        self.queue.push_sender(Sender::of(pending));
     }
 
     /// When a log is slow, both the validator and the resolver settle. A copy would make it slower still, and is dropped.
@@ -607,7 +652,7 @@ impl Proposer {
         self.contests.expire(now);
         self.reveal_due(now);
         self.granters.tick();
-        self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
+        self.offers.expire(now);
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
             match reply {
                 ShardReply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {

@@ -12,10 +12,11 @@ use tollgate_probe::reached;
 use tollgate_topology::timeouts::QUIET_FOR;
 use tollgate_topology::{ClientId, Now, Timestamp};
 
+use super::arrivals::{Completion, Source};
 use super::queue::Sender;
-use super::{PendingWrite, Proposer, Replies, ReplyTo};
+use super::{Proposer, Replies, ReplyTo};
 use crate::step::ClaimStep;
-use crate::{Grant, NoOffer, Read, Requester, Requests, ShardReply, ShardState, Ticket, Waiting, Write};
+use crate::{Grant, Granted, NoOffer, Read, Requester, Requests, ShardReply, ShardState, Ticket};
 
 /// How the Offers to a home became Commits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,9 +39,8 @@ impl std::ops::AddAssign for OfferStats {
 
 /// The request that brought an Offer.
 pub(super) struct Offerer {
-    pub caller: ReplyTo,
-    pub client: ClientId,
-    pub waiting: Waiting,
+    pub from: Requester,
+    pub call: u64,
     pub arrived: Now,
 }
 
@@ -142,20 +142,34 @@ impl Proposer {
     }
 
     /// Starts to fetch the Offers that these requests name.
-    pub fn warm_offers(&self, requests: &Requests) {
-        let offers = requests.views().filter_map(|request| request.offer());
-        self.offers.prefetch(offers);
+    pub fn warm_offers<'a>(&self, batches: impl Iterator<Item = &'a Requests>) {
+        self.offers.prefetch(batches.flat_map(Requests::views).filter_map(|request| request.offer()));
     }
 
+    #[inline]
+    pub(super) fn take_grant<H: History>(
+        &mut self,
+        now: Now,
+        state: &ShardState<H>,
+        from: Requester,
+        client: ClientId,
+        grant: Grant,
+    ) {
+        self.granters.note(from);
+        let granted = self.offers.grant(now, client, grant);
+        self.take_granted(now, state, granted);
+    }
+
+    #[inline]
     pub(super) fn take_granted<H: History>(
         &mut self,
         now: Now,
         state: &ShardState<H>,
-        granted: Option<(Write, Offerer)>,
+        granted: Option<Granted<Offerer>>,
     ) {
-        if let Some((commit, offerer)) = granted {
+        if let Some(granted) = granted {
             self.offer_stats.granted += 1;
-            self.take_write(state, offerer.into_pending(now, commit));
+            self.take_source(state, source_of(now, granted));
         }
     }
 
@@ -163,14 +177,16 @@ impl Proposer {
         &mut self,
         now: Now,
         state: &ShardState<H>,
-        caller: ReplyTo,
+        (from, call): (Requester, u64),
         (payment, ticket, after): (PaymentId, Ticket, Timestamp),
     ) {
+        let caller = ReplyTo(Some((from, call)));
         match self.offers.commit(payment, ticket, after) {
             Ok(None) => {}
-            Ok(Some((commit, offerer))) => {
+            Ok(Some(mut granted)) => {
                 self.offer_stats.by_validator += 1;
-                self.take_write(state, Offerer { caller, ..offerer }.into_pending(now, commit));
+                (granted.context.from, granted.context.call) = (from, call);
+                self.take_source(state, source_of(now, granted));
             }
             // A quiet Offer is forgotten once it is taken up. A copy of its Commit would add to the load that has made it slow.
             Err(NoOffer) => {
@@ -189,11 +205,9 @@ impl Proposer {
     }
 }
 
-impl Offerer {
-    /// The Commit may wait for a coin or a parent as if it had arrived now, but not beyond the Offer's limit.
-    fn into_pending(mut self, now: Now, commit: Write) -> PendingWrite {
-        let waited_ms = (now - self.arrived).as_millis().try_into().unwrap_or(u16::MAX);
-        self.waiting.limit_ms = self.waiting.limit_ms.saturating_sub(waited_ms);
-        PendingWrite::new(self.caller, self.client, self.waiting, now, commit)
-    }
+#[inline]
+fn source_of(now: Now, Granted { request, after, context }: Granted<Offerer>) -> Source {
+    let waited_ms = (now - context.arrived).as_millis().try_into().unwrap_or(u16::MAX);
+    let completion = Some(Completion { call: context.call, after, waited_ms });
+    Source { requests: request, from: context.from, arrived: now, completion }
 }

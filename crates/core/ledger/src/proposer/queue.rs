@@ -59,8 +59,8 @@ pub(super) struct Sender {
     pub is_offered: bool,
     pub arrived: Now,
     /// Of a Claim's coin.
-    owner: PublicKey,
-    asset: Asset,
+    pub owner: PublicKey,
+    pub asset: Asset,
 }
 
 impl Sender {
@@ -68,12 +68,24 @@ impl Sender {
     pub fn of(
         &PendingWrite { caller, client, waiting, is_offered, arrived, ref write, .. }: &PendingWrite,
     ) -> Self {
-        let (owner, asset) = if let Write::Claim { input, .. } = write {
-            (input.owner, input.asset)
-        } else {
-            (PublicKey([0; 32]), Asset::FOUNDING)
-        };
-        Self { caller, client, waiting, is_offered, arrived, owner, asset }
+        let sender = Self::new(caller, client, waiting, is_offered, arrived);
+        match write {
+            Write::Claim { input, .. } => Self { owner: input.owner, asset: input.asset, ..sender },
+            _ => sender,
+        }
+    }
+
+    #[inline(always)]
+    pub fn new(caller: ReplyTo, client: ClientId, waiting: Waiting, is_offered: bool, arrived: Now) -> Self {
+        Self {
+            caller,
+            client,
+            waiting,
+            is_offered,
+            arrived,
+            owner: PublicKey([0; 32]),
+            asset: Asset::FOUNDING,
+        }
     }
 
     /// Puts a Claim or a Commit together again, to be screened once more.
@@ -129,8 +141,8 @@ impl Queue {
     }
 
     #[inline]
-    pub fn push_sender(&mut self, pending: &PendingWrite) {
-        self.senders.push_back(Sender::of(pending));
+    pub fn push_sender(&mut self, sender: Sender) {
+        self.senders.push_back(sender);
     }
 
     /// The next entry, which may hold only the `time`, and how many steps it has.
@@ -195,6 +207,24 @@ mod tests {
     use tollgate_payment::{Amount, Output, Payment};
 
     use super::*;
+
+    /// The stray byte stands for a fault in the encoder. It is read back as another step.
+    #[test]
+    #[should_panic(expected = "an entry holds a step of unknown kind 99")]
+    fn a_leader_proposes_no_entry_that_its_followers_could_not_decode() {
+        let output = Output::new(PublicKey([1; 32]), Amount::new(300).unwrap());
+        let mint = tollgate_payment::Draft::mint(0, vec![output]).seal().unwrap();
+        let payment = Payment::of_valid_bytes([mint.submission(), &[99][..]].concat().into());
+        let write = Write::Commit {
+            payment,
+            ticket: Default::default(),
+            claimed: Vec::new(),
+            after: Timestamp::ZERO,
+        };
+        let mut queue = Queue::default();
+        Step::with(&write, &[], |step| queue.push(step, 1, IdRange::ALL, 100));
+        queue.propose(Timestamp::ZERO);
+    }
 
     #[test]
     fn a_payment_that_changes_after_its_screening_is_not_proposed() {

@@ -106,7 +106,13 @@ impl Growth {
     }
 
     #[inline]
-    pub fn admits(&self, client: ClientId, payment: &Payment, range: IdRange, makers: &Makers) -> bool {
+    pub fn admits(
+        &self,
+        client: ClientId,
+        payment: &Payment<&[u8]>,
+        range: IdRange,
+        makers: &Makers,
+    ) -> bool {
         let Some(&ceiling) = self.ceilings.get(&client) else { return true };
         let growth = growth(range, payment);
         let fits = makers.coins_of(client) + growth <= ceiling;

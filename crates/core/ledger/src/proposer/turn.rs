@@ -69,7 +69,15 @@ impl Proposer {
 
     /// Screens the backlog until it is empty or the allowance is spent. Each payment of a chain can add its
     /// child to the backlog.
+    #[inline]
     pub(super) fn screen_backlog<H: History>(&mut self, state: &ShardState<H>) {
+        if self.has_backlog() {
+            self.work_on_backlog(state);
+        }
+    }
+
+    #[inline(never)]
+    fn work_on_backlog<H: History>(&mut self, state: &ShardState<H>) {
         while self.has_backlog()
             && self.has_allowance()
             && let Some(pending) = self.backlog.pop()
@@ -80,7 +88,8 @@ impl Proposer {
         }
     }
 
-    fn has_allowance(&self) -> bool {
+    #[inline]
+    pub(super) fn has_allowance(&self) -> bool {
         self.screened <= self.tuning.max_entry_bytes / ENTRY_BYTES_PER_INPUT
     }
 

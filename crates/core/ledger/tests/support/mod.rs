@@ -96,7 +96,7 @@ impl TestLeader {
         let from = Requester { node: NodeId(1), lane: 0, validator: 1, via: None };
         let request = ShardRequest { call: self.replies.len() as u64, client: self.client, waiting, op };
         self.replies.push(None);
-        assert!(self.shard.take(self.now, from, [request]));
+        assert!(self.shard.take(self.now, from, &[request].into_iter().collect()));
         self.shard.screen();
         self.replies.len() - 1
     }

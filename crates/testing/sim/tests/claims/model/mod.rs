@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use tollgate_ledger::{Grant, Obstacle, Offers, Op, Read, ShardReply, Ticket, Write};
+use tollgate_ledger::{Grant, Obstacle, Offers, Op, Read, ShardReply, ShardRequest, Ticket, Waiting, Write};
 use tollgate_payment::{CoinId, Expiry, Input, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, Now, Timestamp};
@@ -184,9 +184,11 @@ impl ModelState {
     /// The Commit that the home makes of an Offer, if it is given every grant so far, each of them twice.
     fn gather(&self, offered: &Write) -> Option<Write> {
         let (mut offers, now, client) = (Offers::new(usize::MAX), Now::ZERO, ClientId(0));
-        assert!(offers.offer(now, client, offered.clone(), true, ()).is_none());
+        let waiting = Waiting { is_quiet: true, ..Waiting::default() };
+        let request = ShardRequest { call: 0, client, waiting, op: Op::Offer(offered.clone()) };
+        assert!(offers.offer(now, [request].into_iter().collect(), ()).is_none());
         let mut grants = self.grants.iter().flat_map(|&grant| [grant; 2]);
-        grants.find_map(|grant| offers.grant(now, client, grant)).map(|(commit, ())| commit)
+        grants.find_map(|grant| offers.grant(now, client, grant)).map(|it| it.commit())
     }
 
     /// `None` if the request is an Offer that still waits for a grant.
