@@ -116,6 +116,7 @@
 - [What the public API costs](public-api.md)
 - [Batching Python's submissions](python-batches.md)
 - [A steady leader is missed sooner, and a slightly slow one stays longer](quicker-failover.md)
+- [Reading clients once a beat](reading-on-the-beat.md)
 - [Reading one payment back](reading-one-record.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [Rejoining, and the holes in it](rejoining.md)

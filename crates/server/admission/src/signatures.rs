@@ -27,6 +27,9 @@ pub trait LaneQueues: Send {
 
     /// Blocks while the lane is behind.
     fn ask(&self, lane: usize, requests: Vec<CheckedBatch>);
+
+    /// The lanes now have all that was [called for](Admission::call_for_batch).
+    fn note_called_batch(&self);
 }
 
 /// What one signature thread works with.
@@ -89,6 +92,9 @@ impl SignatureChecker {
             let mut suspects = Vec::from_iter(batch.extract_if(.., |part| part.forged_share.is_some()));
             verify(&mut verifier, 0.0, &mut batch);
             distribute(self, batch, started);
+            if self.admission.finish_batch() {
+                self.lanes.note_called_batch();
+            }
             if !suspects.is_empty() {
                 for part in suspects.chunks_mut(1) {
                     verify(&mut verifier, part[0].forged_share.unwrap_or_default(), part);

@@ -28,11 +28,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex as FairMutex, Notify};
 use tokio_util::sync::CancellationToken;
 
-use crate::linger::Linger;
+use crate::{linger::Linger, paced::ClientSocket};
 
 /// After this many requests, a connection is asked to close. It is dropped at twice as many.
 const REQUESTS_PER_CONNECTION: usize = 32;
@@ -213,7 +212,7 @@ impl Allowance {
         }
     }
 
-    fn is_lifted(&self) -> bool {
+    pub fn is_lifted(&self) -> bool {
         self.is_lifted.load(Relaxed)
     }
 
@@ -293,7 +292,7 @@ impl Wake for Wakeup {
 
 /// A socket that is read only as far as its connection's allowance goes.
 pub(crate) struct MeteredSocket {
-    pub socket: TcpStream,
+    pub socket: ClientSocket,
     pub allowance: Arc<Allowance>,
     pub linger: Linger,
     pub drained: Arc<CancellationToken>,
@@ -306,7 +305,7 @@ impl AsyncRead for MeteredSocket {
             return Poll::Pending;
         }
         if allowance.is_lifted() {
-            return Pin::new(socket).poll_read(cx, buf);
+            return socket.get()?.poll_read(cx, buf);
         }
         if allowance.bytes.load(Relaxed) >= BYTES_PER_CONNECTION {
             allowance.spent.cancel();
@@ -314,13 +313,13 @@ impl AsyncRead for MeteredSocket {
         }
         if allowance.has_read_this_turn.load(Relaxed) {
             // Asks for another turn as soon as there is more to read.
-            if socket.poll_read_ready(cx).is_ready() {
+            if socket.poll_has_input(cx) {
                 cx.waker().wake_by_ref();
             }
             return Poll::Pending;
         }
         let mut part = ReadBuf::new(buf.initialize_unfilled_to(buf.remaining().min(BYTES_PER_TURN)));
-        ready!(Pin::new(socket).poll_read(cx, &mut part))?;
+        ready!(socket.get()?.poll_read(cx, &mut part))?;
         let bytes = part.filled().len();
         buf.advance(bytes);
         allowance.bytes.fetch_add(bytes, Relaxed);
@@ -331,7 +330,7 @@ impl AsyncRead for MeteredSocket {
 
 impl AsyncWrite for MeteredSocket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, buf)
+        self.socket.get()?.poll_write(cx, buf)
     }
 
     fn poll_write_vectored(
@@ -339,21 +338,21 @@ impl AsyncWrite for MeteredSocket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, bufs)
+        self.socket.get()?.poll_write_vectored(cx, bufs)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+        self.socket.get()?.poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { socket, linger, .. } = self.get_mut();
-        ready!(Pin::new(&mut *socket).poll_shutdown(cx))?;
-        linger.poll_discard(socket, cx)
+        ready!(socket.get()?.poll_shutdown(cx))?;
+        linger.poll_discard(socket.get()?, cx)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup};
 
+pub(crate) const STREAM_PATH: &str = "/tollgate.v1.Tollgate/Ask";
 /// Each may cost a read of every store.
 const MOST_LOG_MARKS: usize = 32;
 
@@ -101,7 +102,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_service(&method("GetLeaders"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&method("GetWatermark"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&path(&feed), feed)
-        .route_service(&method("Ask"), taking(MAX_BATCH_BYTES))
+        .route_service(STREAM_PATH, taking(MAX_BATCH_BYTES))
         .merge(health)
         .merge(reflection)
 }

@@ -16,7 +16,6 @@ use std::task::{Context, Poll, ready};
 use axum::body::{Bytes, HttpBody};
 use hyper::body::{Frame, Incoming, SizeHint};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
 use tollgate_proto::MAX_BATCH_BYTES;
 
 /// The most that is discarded of a refused body.
@@ -80,13 +79,17 @@ impl Linger {
 
     /// Reads at most once in each poll, and is ready when the socket may be dropped. A client that neither
     /// sends nor closes is left to the connection's idle timeout.
-    pub fn poll_discard(&mut self, socket: &mut TcpStream, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    pub fn poll_discard(
+        &mut self,
+        socket: Pin<&mut impl AsyncRead>,
+        cx: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
         if !self.unread.exists() || self.discarded >= MOST_DISCARDED_BYTES {
             return Poll::Ready(Ok(()));
         }
         let mut scratch = [MaybeUninit::uninit(); BYTES_PER_READ];
         let mut scratch = ReadBuf::uninit(&mut scratch);
-        ready!(Pin::new(socket).poll_read(cx, &mut scratch))?;
+        ready!(socket.poll_read(cx, &mut scratch))?;
         if scratch.filled().is_empty() {
             return Poll::Ready(Ok(()));
         }

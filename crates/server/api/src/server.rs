@@ -1,5 +1,6 @@
 //! Connections: accepting them, bounding what they may hold, and shutting them down gracefully.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{future::poll_fn, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
@@ -25,6 +26,7 @@ use crate::backlog::{Backlog, STREAM_WINDOW_BYTES};
 use crate::linger::{Linger, UnreadBody};
 use crate::malformed::charge_bad_requests;
 use crate::memory::{ConnectionMemory, MemoryPool};
+use crate::paced::{ClientSocket, PacedSockets, StreamReader};
 use crate::quota::{Quota, Share, keep_until_end_of};
 use crate::{ApiError, Service, grpc, http};
 
@@ -162,6 +164,7 @@ pub struct ApiServer {
     limits: Limits,
     review: Option<Box<dyn FnMut(usize) -> Limits + Send>>,
     serves_payments: bool,
+    paced: Option<Arc<PacedSockets>>,
 }
 
 impl ApiServer {
@@ -173,6 +176,7 @@ impl ApiServer {
             limits: Limits::default(),
             review: None,
             serves_payments: true,
+            paced: None,
         }
     }
 
@@ -193,6 +197,11 @@ impl ApiServer {
         Self { serves_payments: false, ..self }
     }
 
+    /// Lets `reader` say when the connections that have a stream are read.
+    pub fn streams_read_by(self, reader: &StreamReader) -> Self {
+        Self { paced: Some(reader.sockets()), ..self }
+    }
+
     pub fn limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
@@ -205,7 +214,7 @@ impl ApiServer {
 
     /// Serves until `stop`. Then it takes no new work, and returns once the work in flight is answered.
     pub async fn serve(self, listener: TcpListener, stop: impl Future<Output = ()>) {
-        let Self { service, routes, tls, mut limits, mut review, serves_payments } = self;
+        let Self { service, routes, tls, mut limits, mut review, serves_payments, paced } = self;
         let stopping = CancellationToken::new();
         let _stop_if_dropped = stopping.drop_guard_ref();
         let with_payments = |routes: Router| {
@@ -226,6 +235,7 @@ impl ApiServer {
             quotas: ClientQuotas::new(limits),
             memory: MemoryPool::new(limits.memory_bytes),
             stopping: stopping.clone(),
+            paced,
         };
 
         let addresses = Quota::new(limits.connections_per_address);
@@ -276,25 +286,27 @@ struct ConnectionContext {
     quotas: ClientQuotas,
     memory: MemoryPool,
     stopping: CancellationToken,
+    paced: Option<Arc<PacedSockets>>,
 }
 
 impl ConnectionContext {
     async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
         let (unread, member) = (UnreadBody::default(), self.memory.open());
+        let has_stream = Arc::<AtomicBool>::default();
         let socket = MeteredSocket {
-            socket,
+            socket: ClientSocket::new(socket, self.paced.clone(), has_stream.clone()),
             allowance: allowance.clone(),
             linger: Linger::new(unread.clone()),
             drained: member.memory.drained.clone(),
         };
         let connection = async {
             let Some(tls) = &self.tls else {
-                return self.serve_http(socket, from, &allowance, &unread, &member.memory).await;
+                return self.serve_http(socket, from, &allowance, &unread, &has_stream, &member.memory).await;
             };
             let handshake = timeout(self.limits.idle_timeout, tls.accept(socket));
             if let Some(Ok(Ok(socket))) = self.stopping.run_until_cancelled(handshake).await {
-                self.serve_http(socket, from, &allowance, &unread, &member.memory).await;
+                self.serve_http(socket, from, &allowance, &unread, &has_stream, &member.memory).await;
             }
         };
         member.evicted.run_until_cancelled(allowance.run(connection)).await;
@@ -306,6 +318,7 @@ impl ConnectionContext {
         from: IpAddr,
         allowance: &Arc<Allowance>,
         unread: &UnreadBody,
+        has_stream: &AtomicBool,
         memory: &ConnectionMemory,
     ) {
         let (activity, backlog) = (Activity::new(), Backlog::new(memory.charge(0)));
@@ -315,6 +328,9 @@ impl ConnectionContext {
             request.extensions_mut().insert(AllowanceSpent(allowance.spent.clone()));
             let (under_way, admitted) = (activity.begin(), account.admit(from, &request));
             AnonymousConnection::of(allowance).map(|it| request.extensions_mut().insert(it));
+            if allowance.is_lifted() && request.uri().path() == grpc::STREAM_PATH {
+                has_stream.store(true, Relaxed);
+            }
             let is_http1 = request.version() < Version::HTTP_2;
             let request =
                 request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });

@@ -226,6 +226,12 @@ impl Mesh {
         Some(started + self.hub.pacer.lock().next_entries(after.saturating_duration_since(started))?)
     }
 
+    /// When a follower that keeps to the timetable next writes to its leader.
+    pub fn next_team_stop(&self, after: Instant) -> Option<Instant> {
+        let is_follower = self.hub.pacer.lock().is_follower_on_beat();
+        self.next_entries(after).filter(|_| is_follower)
+    }
+
     /// Whether a direct link to this node is up.
     pub fn has_link(&self, node: NodeId) -> bool {
         self.hub.peer_table().peers.get(&node).is_some_and(|it| it.has_link())

@@ -10,7 +10,7 @@ use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::{net::TcpListener, sync::watch};
 use tollgate_admission::{Admission, Meters, Screen, SignatureChecker};
-use tollgate_api::ApiServer;
+use tollgate_api::{ApiServer, StreamReader};
 use tollgate_archiver::{Archiver, ArchiverSettings, NodeArchive, Peers, feed::Feed};
 use tollgate_directory::{Genesis, JoinInfo, View};
 use tollgate_mesh::{Mesh, MeshConfig};
@@ -100,7 +100,10 @@ pub async fn assemble(
         let (spans, zone) = (parts.spans.clone(), config.zone.clone());
         tollgate_operator::start_export(spans, parts.started, url, name, zone, api_runtime)?;
     }
-    Ok(Running { server: parts.server()?, progress: parts.progress, lanes: parts.lanes })
+    let streams = StreamReader::new()?;
+    let server = parts.server()?.streams_read_by(&streams);
+    api_runtime.spawn(lanes::read_on_the_beat(streams, parts.admission, parts.mesh, parts.lanes.clone()));
+    Ok(Running { server, progress: parts.progress, lanes: parts.lanes })
 }
 
 impl<'a> Parts<'a> {

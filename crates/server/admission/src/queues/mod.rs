@@ -79,6 +79,12 @@ struct AdmissionState {
     gap_ends: Duration,
     /// Whether a thread will wake by itself when the gap ends.
     is_gap_timed: bool,
+    /// So much of the queue has been [called for](Admission::call_for_batch), and is taken without waiting for the gap.
+    called_for: u64,
+    is_call_awaited: bool,
+    batches_under_way: usize,
+    /// The total cost of all requests that were ever queued.
+    admitted: u64,
     demand: Demand,
     overdraft: Overdraft,
     streams_opened: u64,
@@ -143,6 +149,7 @@ impl Admission {
         let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
         let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
         state.queued += cost;
+        state.admitted += cost;
         state.queued -= queued.shed(now);
         self.unlock_and_wake(guard, must_wake);
     }
@@ -170,7 +177,7 @@ impl Admission {
         let mut state = self.state.lock();
         while state.queued < WORTHWHILE_COST {
             let gap_left = state.gap_ends.saturating_sub(self.began.elapsed());
-            if gap_left.is_zero() && state.queued > 0 {
+            if (gap_left.is_zero() || state.called_for > 0) && state.queued > 0 {
                 break;
             } else if gap_left.is_zero() || state.is_gap_timed {
                 self.has_work.wait(&mut state);
@@ -180,12 +187,41 @@ impl Admission {
                 state.is_gap_timed = false;
             }
         }
-        let now = Instant::now();
+        let (now, queued) = (Instant::now(), state.queued);
         let batch = self.take_batch(&mut state, now);
-        state.gap_ends = now - self.began + BATCH_GAP;
+        state.gap_ends = state.gap_ends.max(now - self.began + BATCH_GAP);
+        state.called_for = state.called_for.min(queued).saturating_sub(queued - state.queued);
+        state.batches_under_way += 1;
         let has_more = state.queued > 0;
         self.unlock_and_wake(state, has_more);
         batch
+    }
+
+    /// Says that a batch has reached the lanes. Returns whether it was the last that an awaited call needed.
+    pub(crate) fn finish_batch(&self) -> bool {
+        let state = &mut *self.state.lock();
+        state.batches_under_way -= 1;
+        state.batches_under_way == 0 && state.called_for == 0 && std::mem::take(&mut state.is_call_awaited)
+    }
+
+    /// Lets a small batch wait until this time, unless it is called for.
+    pub fn gather_until(&self, time: Instant) {
+        self.state.lock().gap_ends = time.saturating_duration_since(self.began);
+    }
+
+    /// Has all that is queued checked now. Returns whether any request is on its way to the lanes. If so and the call `is_awaited`,
+    /// they are [told](crate::LaneQueues::note_called_batch) when they have the last.
+    pub fn call_for_batch(&self, is_awaited: bool) -> bool {
+        let mut state = self.state.lock();
+        let (queued, has_work) = (state.queued, state.queued > 0 || state.batches_under_way > 0);
+        (state.called_for, state.is_call_awaited) = (queued, is_awaited && has_work);
+        self.unlock_and_wake(state, queued > 0);
+        has_work
+    }
+
+    /// The total cost of all requests that were ever queued.
+    pub fn admitted(&self) -> u64 {
+        self.state.lock().admitted
     }
 
     /// Sheds expired requests from all queues, even while no batch is taken, and removes unused queues.

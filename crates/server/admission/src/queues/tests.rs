@@ -462,3 +462,14 @@ fn clients_whose_wide_payments_do_not_fit_take_turns() {
         }
     }
 }
+
+#[test]
+fn a_call_ends_the_gathering_and_is_met_by_the_last_batch_that_it_needs() {
+    let ((admission, now), client) = (with_room_for(100_000), TestClient::of(1));
+    admission.gather_until(now + Duration::from_secs(3_600));
+    assert!(!admission.call_for_batch(true));
+    client.ask(&admission, now, 130);
+    assert!(admission.call_for_batch(true));
+    let met = [(); 2].map(|()| (client.share_of(&admission.next_batch()), admission.finish_batch()));
+    assert_eq!(met, [(128, false), (2, true)]);
+}

@@ -6,6 +6,7 @@ mod grpc;
 mod held_bodies;
 mod http;
 mod limits;
+mod paced;
 mod paused;
 mod waiting;
 

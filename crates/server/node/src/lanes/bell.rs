@@ -50,7 +50,7 @@ impl FineTimer {
         Ok(Self { file: tokio::net::unix::pipe::Receiver::from_owned_fd_unchecked(file)?, set_for: None })
     }
 
-    async fn sleep_until(&mut self, time: Instant) {
+    pub async fn sleep_until(&mut self, time: Instant) {
         use rustix::time::{Itimerspec, TimerfdTimerFlags, timerfd_settime};
         let left = time.saturating_duration_since(Instant::now());
         if left.is_zero() {
@@ -76,7 +76,7 @@ impl FineTimer {
         Ok(Self)
     }
 
-    async fn sleep_until(&mut self, time: Instant) {
+    pub async fn sleep_until(&mut self, time: Instant) {
         tokio::time::sleep_until(time.into()).await;
     }
 }

@@ -160,6 +160,10 @@ impl LaneQueues for Lanes {
             self.0[lane].post_requests(requests);
         }
     }
+
+    fn note_called_batch(&self) {
+        self.0.iter().for_each(Mailbox::note_batch);
+    }
 }
 
 impl AdminLanes for Lanes {

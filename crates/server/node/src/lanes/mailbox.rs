@@ -20,6 +20,10 @@ const LONGEST_HOLD: Duration = Duration::from_millis(4);
 const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
 /// Replication gets no turn of its own if the round is due within this time, unless the node keeps to a timetable.
 const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
+/// A round waits for at most this long for the batch that is [read for it](super::reading). The leader's own stop is later still.
+const BATCH_GRACE: Duration = Duration::from_micros(1_500);
+/// Two readings of the time of one stop differ by less than this.
+const SAME_STOP: Duration = Duration::from_millis(1);
 
 /// Only client requests need a bound here. The mesh bounds its messages, and replicas bound their disk jobs.
 #[derive(Default)]
@@ -45,6 +49,15 @@ struct Mail {
     overloaded_after: Option<Instant>,
     /// The thread that waits for this lane to need a turn, and when the round is due if the lane has joined one.
     waiter: Option<(&'static Bell, Option<Instant>)>,
+    /// While clients are read for each round.
+    batches: Option<Batches>,
+}
+
+struct Batches {
+    /// The last stop whose batch has come, and how long that took.
+    served: (Instant, Duration),
+    /// The stop whose batch is under way, and since when.
+    awaited: Option<(Instant, Instant)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -61,12 +74,17 @@ pub enum Turn {
 impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
-        let now = Instant::now();
+        let (now, round) = (Instant::now(), self.latest_start(round));
         let near = if self.is_on_timetable { Duration::ZERO } else { ROUND_IS_NEAR };
         if (self.has_replication || self.has_remainder) && now + near < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
+    }
+
+    fn latest_start(&self, round: Instant) -> Instant {
+        let lacks_batch = self.batches.as_ref().is_some_and(|it| it.served.0 + SAME_STOP < round);
+        if lacks_batch { round + BATCH_GRACE } else { round }
     }
 
     /// The bell to ring, if the waiter's wait is over.
@@ -142,6 +160,28 @@ impl Mailbox {
         unlock_and_ring(mail);
     }
 
+    /// Says that clients are being read for the round at `stop`. Returns how long the last such batch took.
+    pub fn expect_batch(&self, stop: Instant) -> Duration {
+        let (now, mut mail) = (Instant::now(), self.mail.lock());
+        let batches = mail.batches.get_or_insert(Batches { served: (now, Duration::ZERO), awaited: None });
+        batches.awaited.replace((stop, now)).map_or(batches.served.1, |(_, began)| now - began)
+    }
+
+    /// Says that the expected batch has been posted, if it had any requests.
+    pub fn note_batch(&self) {
+        let mut mail = self.mail.lock();
+        if let Some(batches) = &mut mail.batches
+            && let Some((stop, began)) = batches.awaited.take()
+        {
+            batches.served = (stop, began.elapsed());
+        }
+        unlock_and_ring(mail);
+    }
+
+    pub fn expect_no_batches(&self) {
+        self.mail.lock().batches = None;
+    }
+
     /// If there is none, the first rings `bell`.
     pub fn has_input(&self, bell: &'static Bell) -> bool {
         let mut mail = self.mail.lock();
@@ -149,12 +189,12 @@ impl Mailbox {
         mail.waiter.is_none()
     }
 
-    /// The turn that a lane needs now, whose next is due at `round`. If there is none, input that calls for one rings `bell`.
-    pub fn turn_wanted(&self, round: Instant, bell: &'static Bell) -> Option<Turn> {
-        let mut mail = self.mail.lock();
+    /// The turn that a lane needs now, whose next is due at `round`. Otherwise it says when to ask again, and input that calls for a turn rings `bell`.
+    pub fn turn_wanted(&self, round: Instant, bell: &'static Bell) -> Result<Turn, Instant> {
+        let (mut mail, now) = (self.mail.lock(), Instant::now());
         let turn = mail.turn_wanted(round);
         mail.waiter = turn.is_none().then_some((bell, Some(round)));
-        turn
+        turn.ok_or_else(|| if now < round { round } else { mail.latest_start(round) })
     }
 
     /// Moves the input of replication to `inputs`.
@@ -199,13 +239,25 @@ mod tests {
         let (round, mut inputs) = (Instant::now() + Duration::from_secs(3_600), Vec::new());
         let synced = || mailbox.tell(LaneEvent::Disk(DiskDone::Logged { sequence: 1 }));
         mailbox.tell(LaneEvent::HandOver);
-        assert_eq!(mailbox.turn_wanted(round, bell), None);
+        assert_eq!(mailbox.turn_wanted(round, bell), Err(round));
         synced();
-        assert_eq!(mailbox.turn_wanted(round, bell), Some(Turn::Replication));
+        assert_eq!(mailbox.turn_wanted(round, bell), Ok(Turn::Replication));
         mailbox.take_replication(&mut inputs);
         assert!(matches!(inputs[..], [LaneInput::Event(LaneEvent::Disk(_))]));
         synced();
-        assert_eq!(mailbox.turn_wanted(round, bell), Some(Turn::Remainder));
-        assert_eq!(mailbox.turn_wanted(Instant::now(), bell), Some(Turn::Round));
+        assert_eq!(mailbox.turn_wanted(round, bell), Ok(Turn::Remainder));
+        assert_eq!(mailbox.turn_wanted(Instant::now(), bell), Ok(Turn::Round));
+    }
+
+    #[test]
+    fn a_round_waits_for_its_own_batch_but_only_briefly() {
+        let (mailbox, stop) = (Mailbox::default(), Instant::now() + Duration::from_secs(3_600));
+        let starts = || [stop, stop + 7 * SAME_STOP].map(|it| mailbox.mail.lock().latest_start(it) - it);
+        mailbox.expect_batch(stop);
+        assert_eq!(starts(), [BATCH_GRACE; 2]);
+        mailbox.note_batch();
+        assert_eq!(starts(), [Duration::ZERO, BATCH_GRACE]);
+        mailbox.expect_no_batches();
+        assert_eq!(starts(), [Duration::ZERO; 2]);
     }
 }

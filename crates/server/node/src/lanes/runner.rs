@@ -155,7 +155,7 @@ impl<'a> LaneRunner<'a> {
         });
         let entries = mesh.next_entries(self.last_entries).filter(|&stop| stop.max(now) < due);
         let due = entries.unwrap_or(due);
-        let turn = mailbox.turn_wanted(due, bell).ok_or(due)?;
+        let turn = mailbox.turn_wanted(due, bell)?;
         Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
     }
 
@@ -247,7 +247,7 @@ impl<'a> LaneRunner<'a> {
         let arrived = arrived.saturating_duration_since(self.shared.started);
         let dequeued = started.saturating_duration_since(self.shared.started);
         let (number, party) = (stream.number, stream.party);
-        self.open_requests.expect(stream, requests.len());
+        self.open_requests.expect(stream, &requests);
         for CheckedRequest { tag, cost, client_request } in requests {
             let key = self.open_requests.add(now, arrived, number, tag, cost);
             self.lane.ask(now, key, party, client_request);
