@@ -1,8 +1,11 @@
 //! Everything that one lane can say to another.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tollgate_archive_rules::Written;
 use tollgate_flow::LinkTraffic;
 use tollgate_ledger::{
@@ -18,6 +21,8 @@ use crate::{LocateCaller, RecordPlace, StreamEnd};
 const PART_BYTES: usize = 2 << 10;
 /// A batch of this size is cut on any link. Validators send such bursts to a new leader, on links that may have been idle.
 const BURST_BYTES: usize = 16 << 10;
+/// The same for a bundle. A follower sends its leader one of half this size in each beat of a peak, on a link that is never idle.
+const BUNDLE_BURST_BYTES: usize = 96 << 10;
 
 /// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -116,6 +121,11 @@ pub enum LaneMessage {
         end: Box<StreamEnd>,
         is_held: bool,
     },
+    /// Since format 27. It stands for a [`Self::Requests`] for each part, in order. The first part's lane passes on those of other lanes.
+    Bundle {
+        from: Requester,
+        parts: Vec<(GroupId, Requests)>,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -136,6 +146,44 @@ pub struct Inspection {
 }
 
 impl LaneMessage {
+    /// Reads its borsh form. A bundle's requests stay where they are in the `payload`.
+    pub fn decode(payload: &Bytes) -> io::Result<Self> {
+        static BUNDLE: LazyLock<u8> = LazyLock::new(|| {
+            let from = Requester { node: NodeId(0), lane: 0, validator: 0, via: None };
+            borsh::to_vec(&LaneMessage::Bundle { from, parts: Vec::new() }).expect("a vector takes any bytes")
+                [0]
+        });
+        let Some(mut rest) = payload.strip_prefix(&[*BUNDLE]) else { return borsh::from_slice(payload) };
+        let (from, count) = <(Requester, u32)>::deserialize(&mut rest)?;
+        let mut parts = Vec::with_capacity(count.min(64) as usize);
+        for _ in 0..count {
+            let (group, length) = <(GroupId, u32)>::deserialize(&mut rest)?;
+            let requests = rest.split_off(..length as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
+            parts.push((group, payload.slice_ref(requests).into()));
+        }
+        if rest.is_empty() {
+            Ok(Self::Bundle { from, parts })
+        } else {
+            Err(io::ErrorKind::InvalidData.into())
+        }
+    }
+
+    /// The messages that a bundle stands for, or else this one.
+    pub fn unbundle(self) -> impl Iterator<Item = Self> {
+        let (bundle, other) = match self {
+            Self::Bundle { from, parts } => (
+                Some(parts.into_iter().map(move |(group, requests)| Self::Requests {
+                    group,
+                    from,
+                    requests,
+                })),
+                None,
+            ),
+            other => (None, Some(other)),
+        };
+        bundle.into_iter().flatten().chain(other)
+    }
+
     /// A node with `n` lanes hands it to lane `lane_key % n`.
     pub fn lane_key(&self) -> u8 {
         match self {
@@ -158,6 +206,7 @@ impl LaneMessage {
             | Self::DirectoryDetour { lane_key: lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Compare(end) | Self::Compared { end, .. } => end.group.lane_key(),
+            Self::Bundle { parts, .. } => parts.first().map_or(0, |(group, _)| group.lane_key()),
             Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,
         }
@@ -167,6 +216,9 @@ impl LaneMessage {
     pub fn is_urgent(&self) -> bool {
         match self {
             Self::Requests { requests, .. } => requests.views().any(|request| request.is_urgent()),
+            Self::Bundle { parts, .. } => {
+                parts.iter().flat_map(|(_, it)| it.views()).any(|request| request.is_urgent())
+            }
             Self::Replica(message, _) => message.is_urgent(),
             Self::Directory { .. } | Self::DirectoryDetour { .. } | Self::Full(_) | Self::DiskFull(_) => {
                 false
@@ -178,7 +230,13 @@ impl LaneMessage {
 
     /// Whether it is large enough to congest a link by itself.
     pub fn is_burst(&self) -> bool {
-        matches!(self, Self::Requests { requests, .. } if requests.size_bytes() >= BURST_BYTES)
+        match self {
+            Self::Requests { requests, .. } => requests.size_bytes() >= BURST_BYTES,
+            Self::Bundle { parts, .. } => {
+                parts.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() >= BUNDLE_BURST_BYTES
+            }
+            _ => false,
+        }
     }
 
     /// The message in short parts that each have one kind of traffic, for a link that is congested.
@@ -200,6 +258,7 @@ impl LaneMessage {
                 };
                 parts.into_iter().chain(open).map(finish).collect()
             }
+            Self::Bundle { .. } => self.unbundle().flat_map(Self::by_traffic).collect(),
             Self::Probe { .. } | Self::Route { .. } => vec![(LinkTraffic::Probes, self)],
             Self::Recall { .. } | Self::Recalled { .. } => vec![(LinkTraffic::LookUps, self)],
             _ => vec![(other, self)],
@@ -211,6 +270,7 @@ impl LaneMessage {
         matches!(
             self,
             Self::Requests { .. }
+                | Self::Bundle { .. }
                 | Self::Replies { .. }
                 | Self::Recall { .. }
                 | Self::Recalled { .. }

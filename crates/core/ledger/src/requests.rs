@@ -124,6 +124,13 @@ impl Requests {
     }
 }
 
+impl From<Bytes> for Requests {
+    #[inline]
+    fn from(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+}
+
 impl FromIterator<ShardRequest> for Requests {
     fn from_iter<T: IntoIterator<Item = ShardRequest>>(requests: T) -> Self {
         let mut writer = RequestWriter::default();

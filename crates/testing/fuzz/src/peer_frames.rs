@@ -22,14 +22,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let (group, from) =
         (GroupId::shard(0, 0), Requester { node: NodeId(1), lane: 0, validator: 1, via: None });
-    let requests = crate::payment::examples().into_iter().map(commit).collect();
+    let requests: tollgate_ledger::Requests = crate::payment::examples().into_iter().map(commit).collect();
     let seed = |message: LaneMessage| {
         let (mut frame, payload) = (Vec::new(), borsh::to_vec(&message).unwrap());
         FrameHeader::signal(FrameKind::Urgent, NodeId(1), NodeId(2))
             .append(&mut frame, |bytes| bytes.extend(&payload));
         [frame, payload]
     };
-    [LaneMessage::Requests { group, from, requests }, LaneMessage::Full(group)]
+    let bundle = LaneMessage::Bundle { from, parts: vec![(group, requests.clone()); 2] };
+    [LaneMessage::Requests { group, from, requests }, bundle, LaneMessage::Full(group)]
         .into_iter()
         .flat_map(seed)
         .collect()
@@ -50,6 +51,7 @@ pub fn check(data: &[u8]) {
 }
 
 fn check_payload(payload: &[u8]) {
+    assert_eq!(LaneMessage::decode(&payload.to_vec().into()).ok(), borsh::from_slice(payload).ok());
     let Ok(message) = <LaneMessage as borsh::BorshDeserialize>::deserialize(&mut &*payload) else { return };
     black_box((message.lane_key(), message.is_urgent(), message.may_relay()));
     if let LaneMessage::Requests { requests, .. } = &message {

@@ -157,7 +157,7 @@ impl World {
         crate::samples::offer("LaneMessage", &message);
         if self.rng.chance(ENCODED_SHARE) {
             let bytes = borsh::to_vec(&message).expect("writing to memory cannot fail");
-            let decoded: LaneMessage = borsh::from_slice(&bytes).expect("a message can be read back");
+            let decoded = LaneMessage::decode(&bytes.clone().into()).expect("a message can be read back");
             assert_eq!(borsh::to_vec(&decoded).ok(), Some(bytes), "a message changed on the wire");
             message = decoded;
         }
@@ -276,6 +276,9 @@ fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
             .iter()
             .map(|it| LaneMessage::Requests { group, from, requests: [it].into_iter().collect() })
             .collect(),
+        LaneMessage::Bundle { .. } => {
+            message.clone().unbundle().filter_map(|it| one_by_one(&it)).flatten().collect()
+        }
         LaneMessage::Replies { group, to, ref replies, has_backpressure } => replies
             .iter()
             .map(|&it| LaneMessage::Replies { group, to, replies: vec![it], has_backpressure })
@@ -285,6 +288,9 @@ fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
 }
 
 fn holds_claim(message: &LaneMessage) -> bool {
+    if let LaneMessage::Bundle { .. } = message {
+        return message.clone().unbundle().any(|part| holds_claim(&part));
+    }
     let LaneMessage::Requests { requests, .. } = message else { return false };
     requests
         .iter()

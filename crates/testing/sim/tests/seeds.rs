@@ -137,6 +137,7 @@ fn the_promises_hold_with_team_leaders() {
     let report = run_all(0..60, 1, |seed| Scenario::Teams.run(seed));
     assert_eq!(report.failures, []);
     assert!(report.reached.contains_key("team: a shard followed its anchor"));
+    assert!(report.reached.contains_key("lane: part of a bundle was for another lane"));
 }
 
 #[test]

@@ -103,7 +103,8 @@ struct ReplyTo(Option<(Requester, u64)>);
 impl ReplyTo {
     fn reply(self, replies: &mut Replies, reply: ShardReply) {
         if let Some((requester, call)) = self.0 {
-            replies.entry(requester).or_default().push((call, reply));
+            // A team's leader has a few dozen for each of its followers in a turn.
+            replies.entry(requester).or_insert_with(|| Vec::with_capacity(32)).push((call, reply));
         }
     }
 }

@@ -342,7 +342,7 @@ fn encode(message: &LaneMessage, bytes: &mut Vec<u8>) {
 
 /// Only a direct link proves who sent a message, so votes and log entries must not come any other way.
 fn decode(message: &tollgate_mesh::MeshMessage) -> anyhow::Result<LaneMessage> {
-    let decoded: LaneMessage = borsh::from_slice(&message.payload)?;
+    let decoded = LaneMessage::decode(&message.payload)?;
     anyhow::ensure!(
         !message.relayed || decoded.may_relay(),
         "a message of this kind must not come through a relay"

@@ -204,7 +204,7 @@ impl Node {
         requests.iter().for_each(|request| lane.prefetch(request));
         for letter in mail {
             let payload = packet.split_to(letter.bytes.len());
-            lane.receive(now, letter.from, borsh::from_slice::<LaneMessage>(&payload).unwrap());
+            lane.receive(now, letter.from, LaneMessage::decode(&payload).unwrap());
         }
         for (tag, request) in (now.as_micros() as u64 * 1000..).zip(requests.drain(..)) {
             lane.ask(now, tag, ClientId(1), request);
@@ -216,7 +216,7 @@ impl Node {
             let start = buffer.len();
             message.serialize(buffer).unwrap();
             let kind = match message {
-                LaneMessage::Requests { .. } => "requests",
+                LaneMessage::Requests { .. } | LaneMessage::Bundle { .. } => "requests",
                 LaneMessage::Replies { .. } => "replies",
                 _ => "replication and others",
             };

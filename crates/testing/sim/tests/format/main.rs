@@ -52,7 +52,10 @@ fn check(format: u16) {
 #[test]
 #[ignore = "it rewrites the golden bytes"]
 fn record() {
-    let samples = sample_messages(|| (0..12).for_each(|seed| _ = Scenario::Storm.run(seed)));
+    let samples = sample_messages(|| {
+        (0..12).for_each(|seed| _ = Scenario::Storm.run(seed));
+        _ = Scenario::Teams.run(0);
+    });
     let line = |it: &tollgate_sim::Sample| {
         format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes))
     };
