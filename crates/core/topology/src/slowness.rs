@@ -29,11 +29,13 @@ pub struct OwnSlowness {
     pub stated: Slowness,
     /// Its links to all its partners are lossy or full just now. Both figures count that in.
     pub has_bad_link: bool,
+    /// Set if its own load may be what makes it slow: what most other teams' leaders state, which no successor is likely to beat.
+    pub of_busy_leaders: Option<Slowness>,
 }
 
 impl OwnSlowness {
     pub const fn steady(slowness: Slowness) -> Self {
-        Self { present: slowness, stated: slowness, has_bad_link: false }
+        Self { present: slowness, stated: slowness, has_bad_link: false, of_busy_leaders: None }
     }
 }
 

@@ -10,6 +10,16 @@ use crate::{NodeId, Route};
 
 /// Up to this many hubs link directly, which is a grid of one row.
 const MOST_IN_ONE_ROW: usize = 24;
+/// A request passes at most one relay of each [`Stage`].
+pub const MOST_RELAYS: u8 = 3;
+
+/// The kinds of relay, in the order of a request's path.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    OwnHub,
+    Corner,
+    LastHub,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Team {
@@ -102,6 +112,36 @@ impl Teams {
     /// The leader of the node's team, which may be the node itself.
     pub fn hub_of(&self, node: NodeId) -> Option<NodeId> {
         Some(self.team_of(node)?.leader)
+    }
+
+    /// Whether `node` is a follower in the team of `member`.
+    pub fn is_follower_with(&self, node: NodeId, member: NodeId) -> bool {
+        self.team_of(member).is_some_and(|team| team.followers.contains(&node))
+    }
+
+    /// Makes `hub` the leader of the team of `member`, if it is a follower there.
+    pub fn promote(&mut self, member: NodeId, hub: NodeId) {
+        let Some(team) = self.index.get(&member).map(|&it| &mut self.teams[it]) else { return };
+        if let Some(follower) = team.followers.iter_mut().find(|it| **it == hub) {
+            std::mem::swap(follower, &mut team.leader);
+            team.followers.sort_unstable();
+        }
+    }
+
+    /// The node that leads most of a member's `shards`, if there is one.
+    pub fn hub_among<'a>(shards: impl Iterator<Item = &'a Route> + Clone) -> Option<NodeId> {
+        let (all, leaders) = (shards.clone().count(), shards.filter_map(Route::serving_node));
+        leaders.clone().find(|&node| 2 * leaders.clone().filter(|&it| it == node).count() > all)
+    }
+
+    /// The relays that could come next on the way from `me` to `to`.
+    pub fn stages(&self, me: NodeId, to: NodeId) -> [(Stage, [Option<NodeId>; 2]); 3] {
+        let hubs = self.hub_of(me).zip(self.hub_of(to)).filter(|(own, last)| own != last);
+        [
+            (Stage::OwnHub, [hubs.map(|(own, _)| own).filter(|&own| own != me), None]),
+            (Stage::Corner, self.corners(me, to)),
+            (Stage::LastHub, [hubs.map(|(_, last)| last).filter(|&last| last != to), None]),
+        ]
     }
 
     pub fn place_of(&self, node: NodeId) -> Option<Place> {
@@ -238,5 +278,43 @@ mod tests {
         for (from, to) in [(1, 3), (1, 7), (1, 1), (1, 99)] {
             assert_eq!(corners(from, to), [None, None]);
         }
+    }
+
+    #[test]
+    fn a_follower_needs_only_its_team_and_a_hub_its_row_and_column_too() {
+        for count in [1, 2, 18, 24, 25, 31, 72] {
+            let team =
+                |it| Team { leader: NodeId(3 * it), followers: vec![NodeId(3 * it + 1), NodeId(3 * it + 2)] };
+            let teams = Teams::of((0..count).map(team).collect());
+            let mut links = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+            for (from, to) in (0..3 * count).flat_map(|a| (0..3 * count).map(move |b| (NodeId(a), NodeId(b))))
+            {
+                let mut at = from;
+                for _ in 0..=MOST_RELAYS {
+                    let next = teams.stages(at, to).into_iter().flat_map(|(_, it)| it).flatten().next();
+                    let last = std::mem::replace(&mut at, next.unwrap_or(to));
+                    links.entry(last).or_default().extend((at != last).then_some(at));
+                }
+                assert_eq!(at, to);
+            }
+            for (node, others) in links {
+                let hubs = if node.0 % 3 == 0 { teams.rows() + teams.columns() - 2 } else { 0 };
+                assert!(others.len() <= 2 + hubs, "{node} of {count} teams links to {others:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_member_can_name_another_hub_only_for_its_own_team() {
+        let mut shards = shards(2, |_| 0);
+        let mut known = teams(&shards, 6);
+        shards[..3].iter_mut().for_each(|it| it.leader = Some(NodeId(3)));
+        assert_eq!(Teams::hub_among(shards[..6].iter()), None);
+        shards[3].leader = Some(NodeId(3));
+        let hub = Teams::hub_among(shards[..6].iter()).unwrap();
+        known.promote(NodeId(5), hub);
+        assert_eq!(hubs(&known), [1, 1, 1, 4, 4, 4]);
+        known.promote(NodeId(2), hub);
+        assert_eq!((hubs(&known), &known), (vec![3, 3, 3, 4, 4, 4], &teams(&shards, 6)));
     }
 }

@@ -13,22 +13,22 @@ const MARGIN: u32 = 4;
 
 pub struct AdaptiveTimeout {
     limits: RangeInclusive<Duration>,
-    /// A moving average, which starts at its upper bound.
-    usual: Mutex<Duration>,
+    /// A moving average. Until there is one, the timeout is at its upper bound.
+    usual: Mutex<Option<Duration>>,
 }
 
 impl AdaptiveTimeout {
     pub fn new(limits: RangeInclusive<Duration>) -> Self {
-        Self { usual: Mutex::new(*limits.end() / MARGIN), limits }
+        Self { usual: Mutex::default(), limits }
     }
 
     pub fn note(&self, took: Duration) {
-        let mut usual = self.usual.lock();
-        *usual = (3 * *usual + took.min(*self.limits.end() / MARGIN)) / 4;
+        let (mut usual, took) = (self.usual.lock(), took.min(*self.limits.end() / MARGIN));
+        *usual = Some((3 * usual.unwrap_or(took) + took) / 4);
     }
 
     pub fn limit(&self) -> Duration {
-        (*self.usual.lock() * MARGIN).max(*self.limits.start())
+        self.usual.lock().map_or(*self.limits.end(), |it| it * MARGIN).max(*self.limits.start())
     }
 }
 

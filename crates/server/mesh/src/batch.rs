@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tollgate_flow::LinkTraffic;
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{MOST_RELAYS, NodeId, Now, Stage};
 
 use crate::{
     frame::{FrameHeader, FrameKind},
     hub::{Hub, PeerTable},
     pacer::Class,
     peer::{Peer, PushOutcome},
-    relay::{self, Health, MOST_RELAYS, Stage},
+    relay::Health,
 };
 
 /// The lane key of the probes that tell whether a link can serve as a hop, and of their echoes. Those that time round trips have 0.
@@ -34,7 +34,6 @@ pub struct SendBatch<'a> {
     to_list: Vec<(NodeId, Class)>,
     /// The refusals that this batch has sent: to whom, and of which destination.
     refused: Vec<(NodeId, NodeId)>,
-    relayable_bytes: usize,
     sent: u64,
     relayed: u64,
     dropped: u64,
@@ -48,7 +47,6 @@ impl<'a> SendBatch<'a> {
             now: hub.now(),
             to_list: Vec::new(),
             refused: Vec::new(),
-            relayable_bytes: 0,
             sent: 0,
             relayed: 0,
             dropped: 0,
@@ -66,11 +64,19 @@ impl<'a> SendBatch<'a> {
         let is_congested = |node| self.peer(node).is_some_and(Peer::is_congested);
         is_congested(to)
             || (self.hub.uses_relays(&self.peer_table)
-                && relay::stages(&self.peer_table.teams, self.hub.config.node, to)
+                && self
+                    .peer_table
+                    .teams
+                    .stages(self.hub.config.node, to)
                     .into_iter()
                     .flat_map(|(_, relays)| relays)
                     .flatten()
                     .any(is_congested))
+    }
+
+    /// Whether a large batch is a burst, which may congest a link that was idle. On a busy team's links it is usual.
+    pub fn fears_bursts(&self) -> bool {
+        !self.hub.load.is_busy()
     }
 
     /// Like [`Self::send`], for a message whose kind of traffic is known.
@@ -90,7 +96,7 @@ impl<'a> SendBatch<'a> {
         let mut header = FrameHeader { lane_key, ..FrameHeader::signal(kind, self.hub.config.node, to) };
         let mut hop = to;
         if options.may_relay {
-            self.peer(to).into_iter().for_each(|it| self.hub.load.count_message(self.now, &it.direct_round));
+            self.count_load(to);
             if self.hub.uses_relays(&self.peer_table) || self.peer(to).is_none() {
                 header.relays_left = if self.peer_table.has_long_paths { MOST_RELAYS } else { 1 };
                 hop = self.choose_relay(header, header.from).unwrap_or(to);
@@ -107,9 +113,14 @@ impl<'a> SendBatch<'a> {
         if hop == header.to && self.check_link(hop) == Health::Dead {
             self.refuse(previous, header.to);
         }
+        self.count_load(header.to);
         let traffic = LinkTraffic::Relayed(header.lane_key);
         let queued = self.push(hop, header, (class, traffic), |bytes| bytes.extend_from_slice(payload));
         self.relayed += u64::from(queued && header.kind.is_message());
+    }
+
+    fn count_load(&self, to: NodeId) {
+        self.peer(to).into_iter().for_each(|it| self.hub.load.count_message(self.now, &it.direct_round));
     }
 
     /// Answers a probe that came by the link to `previous`.
@@ -157,7 +168,7 @@ impl<'a> SendBatch<'a> {
             return self.hub.way_back(to).filter(|&it| it != previous);
         }
         let (me, mut starved) = (self.hub.config.node, None);
-        for (stage, mut relays) in relay::stages(&self.peer_table.teams, me, to) {
+        for (stage, mut relays) in self.peer_table.teams.stages(me, to) {
             // Whoever sent it here takes this node for a hub.
             if stage == Stage::OwnHub && from != me {
                 continue;
@@ -217,17 +228,9 @@ impl<'a> SendBatch<'a> {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> bool {
         let relays_left = if hop == header.to { 0 } else { header.relays_left.saturating_sub(1) };
-        let (header, mut written) = (FrameHeader { relays_left, ..header }, 0);
-        let write = |bytes: &mut Vec<u8>| {
-            let before = bytes.len();
-            write(bytes);
-            written = bytes.len() - before;
-        };
+        let header = FrameHeader { relays_left, ..header };
         let outcome =
             self.peer(hop).map_or(PushOutcome::Dropped, |it| it.push(self.now, header, class, write));
-        if !matches!(class.1, LinkTraffic::Direct(_)) {
-            self.relayable_bytes += written;
-        }
         match outcome {
             PushOutcome::List(class) => self.to_list.push((hop, class)),
             PushOutcome::AlreadyListed => {}
@@ -246,7 +249,6 @@ impl Drop for SendBatch<'_> {
             self.hub.list(self.now, &self.to_list);
         }
         if self.sent + self.relayed + self.dropped > 0 {
-            self.hub.load.count_bytes(self.relayable_bytes);
             let mut stats = self.hub.stats.lock();
             stats.messages_sent += self.sent;
             stats.messages_relayed += self.relayed;

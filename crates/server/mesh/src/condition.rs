@@ -1,7 +1,7 @@
 //! What each packet says of its sender, and the rule by which a node finds itself starved.
 //!
-//! A node that validates or relays even a little exchanges packets with its whole row and column in every round. Those cost a small
-//! machine more than its payments do, so a smaller share hardly relieves it. A *starved* node therefore asks for no share at all.
+//! A small machine's packets and wake-ups cost it more than its payments do, so a smaller share hardly relieves it. A *starved* node
+//! therefore asks for no share at all. A hub compares itself mostly with other hubs, and a follower with its team.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use tollgate_topology::{Now, Slowness};
 
 /// An older figure may be from before a load that has slowed every node.
 const COUNTS_FOR: Duration = Duration::from_secs(2);
+/// Among so few teams no node counts as starved, since its share would weigh heavily on the others.
+pub const FEW_TEAMS: usize = 8;
 const NOISE: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -34,6 +36,14 @@ pub fn is_starved(now: Now, lateness: Slowness, peers: impl Iterator<Item = (Con
     let (far_quicker, others): (Vec<_>, Vec<_>) =
         recent.partition(|(it, _)| Duration::from(lateness) > 2 * Duration::from(it.lateness) + NOISE);
     far_quicker.len() > others.len()
+}
+
+/// The median of the peers that have lately been heard, or zero. Of two it takes the quicker.
+pub fn usual_slowness(now: Now, peers: impl Iterator<Item = (Condition, Now)>) -> Slowness {
+    let recent = peers.filter(|&(it, heard)| now < heard + COUNTS_FOR && it.slowness > Slowness::default());
+    let mut stated = Vec::from_iter(recent.map(|(it, _)| it.slowness));
+    stated.sort_unstable();
+    stated.get(stated.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }
 
 #[cfg(test)]

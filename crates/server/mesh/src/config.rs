@@ -35,6 +35,6 @@ pub enum MeshRouting {
     Direct,
     /// Through the hubs, which form rows and columns however few they are.
     Grid,
-    /// Through the hubs while the node is busy, and directly while it is quiet.
+    /// Through the hubs while the node's team is busy or they form a grid, and otherwise directly.
     Auto,
 }

@@ -26,8 +26,7 @@ pub enum FrameKind {
     /// one that is relayed gets no echo: it only gives a relay something to refuse.
     Probe,
     Echo,
-    /// Ends every packet, and holds the sender's condition and its reading of the common clock. Alone it is a keepalive, which tells
-    /// a peer that its writes arrive.
+    /// Ends every packet, and holds its trailer. Alone it is a keepalive, which tells a peer that its writes arrive.
     Heard,
     /// An urgent message that is never relayed. The receiver should not leave it for its next round.
     Replication,

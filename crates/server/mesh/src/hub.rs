@@ -27,6 +27,7 @@ use crate::{
     receive::Inbox,
     relay::ECHO_TIMEOUT,
     timetable::{CommonClock, Stop},
+    trailer::{TeamWord, Trailer},
 };
 
 /// The most nodes for which a way back is kept.
@@ -63,7 +64,11 @@ pub struct PeerTable {
     /// The members, and any non-members that have dialled this node.
     pub peers: HashMap<NodeId, Arc<Peer>>,
     pub members: HashSet<NodeId>,
+    /// Those of the view, with the leaders that members have named since.
     pub teams: Arc<Teams>,
+    teams_of_view: Arc<Teams>,
+    /// The leader that most of this node's own replicas follow.
+    own_hub: Option<NodeId>,
     /// Format 27 is in use. Before that a frame passes at most one relay, and no relay refuses one.
     pub has_long_paths: bool,
 }
@@ -133,9 +138,13 @@ impl Hub {
 
     /// Whether this node's own requests go through relays.
     pub fn uses_relays(&self, table: &PeerTable) -> bool {
-        let routing = self.config.tuning.routing;
-        (routing == MeshRouting::Grid || routing == MeshRouting::Auto && self.load.is_busy())
-            && table.has_relays()
+        let wants_them = match self.config.tuning.routing {
+            MeshRouting::Direct => false,
+            MeshRouting::Grid => true,
+            // In a large cluster, most of a quiet node's direct requests would each need a handshake.
+            MeshRouting::Auto => self.load.is_busy() || table.teams.are_many(),
+        };
+        wants_them && table.has_relays()
     }
 
     /// Takes up the beat or leaves it, and follows the common clock.
@@ -149,10 +158,37 @@ impl Hub {
         let teams =
             Arc::new(if self.config.tuning.routing == MeshRouting::Grid { teams.squared() } else { teams });
         let mut current = self.peer_table.lock();
-        if (&current.teams, current.has_long_paths) != (&teams, has_long_paths) {
-            self.pacer.lock().set_place(&teams, self.config.node);
-            *current = Arc::new(PeerTable { teams, has_long_paths, ..PeerTable::clone(&current) });
+        if (&current.teams_of_view, current.has_long_paths) != (&teams, has_long_paths) {
+            let table = Arc::make_mut(&mut current);
+            (table.teams_of_view, table.teams, table.has_long_paths) = (teams.clone(), teams, has_long_paths);
+            self.seat_own_hub(table);
         }
+    }
+
+    pub fn set_own_hub(&self, hub: Option<NodeId>) {
+        let mut current = self.peer_table.lock();
+        let table = Arc::make_mut(&mut current);
+        table.own_hub = hub;
+        self.seat_own_hub(table);
+    }
+
+    /// Takes what a `peer` says of its team. Of this node's own team, its replicas know best.
+    pub fn hear_of_team(&self, now: Now, peer: NodeId, TeamWord { hub, is_busy }: TeamWord) {
+        let mut current = self.peer_table.lock();
+        if let Some(hub) = hub.filter(|&it| current.teams.is_follower_with(it, peer)) {
+            let table = Arc::make_mut(&mut current);
+            Arc::make_mut(&mut table.teams).promote(peer, hub);
+            self.seat_own_hub(table);
+        }
+        if current.teams.hub_of(self.config.node) == Some(peer) {
+            self.load.adopt(now, is_busy);
+        }
+    }
+
+    fn seat_own_hub(&self, table: &mut PeerTable) {
+        let me = self.config.node;
+        table.own_hub.into_iter().for_each(|hub| Arc::make_mut(&mut table.teams).promote(me, hub));
+        self.pacer.lock().set_place(&table.teams, me);
     }
 
     pub fn note_way_back(&self, stranger: NodeId, link: NodeId) {
@@ -181,7 +217,7 @@ impl Hub {
             .iter()
             .filter(|(node, peer)| members.contains(*node) || Arc::strong_count(peer) > 1);
         let peers = kept.map(|(node, peer)| (*node, peer.clone())).collect();
-        let mut peer_table = PeerTable { peers, members, teams: current.teams.clone(), ..**current };
+        let mut peer_table = PeerTable { peers, members, ..PeerTable::clone(&current) };
         for (node, address) in addresses {
             peer_table.enter(node, address);
         }
@@ -259,11 +295,14 @@ impl Hub {
         self.load.review(now);
     }
 
-    /// Writes one packet: these frames, this node's condition and its reading of the common clock.
+    /// Writes one packet: these frames, and a trailer.
     pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
-        let news = (*self.condition.lock(), self.clock.reading_us(self.now()));
+        let (table, condition) = (self.peer_table(), *self.condition.lock());
+        let team = TeamWord { hub: table.own_hub, is_busy: self.load.is_busy() };
+        let clock_us = self.clock.reading_us(self.now());
+        let trailer = Trailer { condition, clock_us, team: table.has_long_paths.then_some(team) };
         FrameHeader::signal(FrameKind::Heard, self.config.node, to)
-            .append(&mut frames, |bytes| borsh::to_writer(bytes, &news).expect("a vector takes any bytes"));
+            .append(&mut frames, |it| trailer.append(it));
         link.write(&frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;

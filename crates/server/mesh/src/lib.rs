@@ -8,7 +8,8 @@
 //! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
 //!   with certificates on both sides, and watched by its `keepalive`.
 //! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
-//! - A node that is busy, by its `load`, sends its requests through the [`Teams`]' leaders, each of which is a `relay`.
+//! - A team that is busy, by its `load`, sends its requests through the [`Teams`]' leaders, each of which is a `relay`.
+//! - Every packet's `trailer` says how slow its sender is, who leads that node's team, and whether the team is busy.
 //! - Busy nodes keep their rounds to one `timetable`.
 //! - A node times `round_trips` to its partners, to learn whether its own link is bad.
 //!
@@ -41,6 +42,7 @@ mod round;
 mod round_trips;
 mod stats;
 mod timetable;
+mod trailer;
 mod waiting_room;
 
 use std::collections::BTreeSet;
@@ -124,6 +126,11 @@ impl Mesh {
         self.hub.set_teams(teams, format.uses(27));
     }
 
+    /// Names the leader of this node's own shards. That overrides the teams, here and at every node that hears from this one.
+    pub fn set_own_hub(&self, hub: Option<NodeId>) {
+        self.hub.set_own_hub(hub);
+    }
+
     /// The addresses of the nodes that have dialled this one, and are not in its address book.
     pub fn newcomers(&self) -> Vec<String> {
         let table = self.hub.peer_table();
@@ -175,10 +182,10 @@ impl Mesh {
         self.hub.condition.lock().slowness = slowness;
     }
 
-    /// Sets how long this node waits for a processor. Returns whether that makes it starved, which only a node on the grid can be.
+    /// Sets how long this node waits for a processor. Returns whether that makes it starved, which only a node that uses relays among many can be.
     pub fn set_lateness(&self, lateness: Slowness) -> bool {
         let table = self.hub.peer_table();
-        let is_starved = table.teams.rows() > 1
+        let is_starved = (table.teams.rows() > 1 || table.teams.teams().len() > condition::FEW_TEAMS)
             && self.hub.uses_relays(&table)
             && condition::is_starved(
                 self.hub.now(),
@@ -230,6 +237,24 @@ impl Mesh {
     pub fn next_team_stop(&self, after: Instant) -> Option<Instant> {
         let is_follower = self.hub.pacer.lock().is_follower_on_beat();
         self.next_entries(after).filter(|_| is_follower)
+    }
+
+    /// Whether the node's team has the load that calls for relays and the beat.
+    pub fn is_busy(&self) -> bool {
+        self.hub.load.is_busy()
+    }
+
+    /// Whether this node is the hub of a team that has other members.
+    pub fn has_followers(&self) -> bool {
+        let (table, me) = (self.hub.peer_table(), self.hub.config.node);
+        table.teams.team_of(me).is_some_and(|team| team.leader == me && !team.followers.is_empty())
+    }
+
+    /// The median of what the other hubs have lately stated.
+    pub fn slowness_of_hubs(&self) -> Slowness {
+        let table = self.hub.peer_table();
+        let hubs = table.teams.teams().iter().filter_map(|it| table.peers.get(&it.leader));
+        condition::usual_slowness(self.hub.now(), hubs.map(|it| it.last_heard()))
     }
 
     /// Whether a direct link to this node is up.

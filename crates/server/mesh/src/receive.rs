@@ -18,6 +18,7 @@ use crate::{
     hub::Hub,
     keepalive::TICK,
     link::Link,
+    trailer::Trailer,
 };
 
 const INBOX_BYTES: usize = 64 << 20;
@@ -111,7 +112,7 @@ fn sort(
             batch.relay(peer, header, &burst[payload]);
             continue;
         }
-        if header.kind == FrameKind::Replication {
+        if header.kind == FrameKind::Urgent {
             hub.load.count_bytes(payload.len());
         }
         match (header.kind, batch.peer(from)) {
@@ -146,10 +147,10 @@ fn sort(
                 }
             }
             (FrameKind::Heard, Some(writer)) if from == peer => {
-                let (condition, reading_us) = borsh::from_slice(&burst[payload]).unwrap_or_default();
-                let now = hub.now();
-                writer.hear(now, condition);
-                hub.clock.hear(now, reading_us);
+                let (trailer, now) = (Trailer::parse(&burst[payload]).unwrap_or_default(), hub.now());
+                writer.hear(now, trailer.condition);
+                hub.clock.hear(now, trailer.clock_us);
+                trailer.team.into_iter().for_each(|word| hub.hear_of_team(now, peer, word));
             }
             (FrameKind::Probe | FrameKind::Echo | FrameKind::NoWay | FrameKind::Heard, _) => {}
         }

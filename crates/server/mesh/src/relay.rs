@@ -12,12 +12,10 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use tollgate_topology::{NodeId, Now, Teams};
+use tollgate_topology::{NodeId, Now};
 
 use crate::handshake::STEP_WITHIN;
 
-/// The sender's hub, a corner, and the destination's hub.
-pub const MOST_RELAYS: u8 = 3;
 /// Together, these two are the longest that messages go on being sent to a dead corner while the other works.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
@@ -26,23 +24,6 @@ const ECHO_WITHIN: Duration = Duration::from_millis(200);
 pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
 /// A relay is trusted with a destination again once it has not refused it for this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Stage {
-    OwnHub,
-    Corner,
-    LastHub,
-}
-
-/// The relays that could come next on the way from `me` to `to`, in the order of the path.
-pub fn stages(teams: &Teams, me: NodeId, to: NodeId) -> [(Stage, [Option<NodeId>; 2]); 3] {
-    let hubs = teams.hub_of(me).zip(teams.hub_of(to)).filter(|(own, last)| own != last);
-    [
-        (Stage::OwnHub, [hubs.map(|(own, _)| own).filter(|&own| own != me), None]),
-        (Stage::Corner, teams.corners(me, to)),
-        (Stage::LastHub, [hubs.map(|(_, last)| last).filter(|&last| last != to), None]),
-    ]
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Health {
@@ -116,10 +97,6 @@ fn is_due(next_probe: &mut Now, now: Now) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
-    use tollgate_topology::Team;
-
     use super::*;
 
     #[test]
@@ -152,29 +129,5 @@ mod tests {
         assert_eq!([0, 50, 100].map(|it| hop.check_refusal(ms(it), to)), [true, false, true].map(Some));
         hop.note_refusal(ms(101), to);
         assert_eq!([1_100, 1_101].map(|it| hop.check_refusal(ms(it), to)), [Some(true), None]);
-    }
-
-    #[test]
-    fn a_follower_needs_only_its_team_and_a_hub_its_row_and_column_too() {
-        for count in [1, 2, 18, 24, 25, 31, 72] {
-            let team =
-                |it| Team { leader: NodeId(3 * it), followers: vec![NodeId(3 * it + 1), NodeId(3 * it + 2)] };
-            let teams = Teams::of((0..count).map(team).collect());
-            let mut links = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-            for (from, to) in (0..3 * count).flat_map(|a| (0..3 * count).map(move |b| (NodeId(a), NodeId(b))))
-            {
-                let mut at = from;
-                for _ in 0..=MOST_RELAYS {
-                    let next = stages(&teams, at, to).into_iter().flat_map(|(_, it)| it).flatten().next();
-                    let last = std::mem::replace(&mut at, next.unwrap_or(to));
-                    links.entry(last).or_default().extend((at != last).then_some(at));
-                }
-                assert_eq!(at, to);
-            }
-            for (node, others) in links {
-                let hubs = if node.0 % 3 == 0 { teams.rows() + teams.columns() - 2 } else { 0 };
-                assert!(others.len() <= 2 + hubs, "{node} of {count} teams links to {others:?}");
-            }
-        }
     }
 }

@@ -23,7 +23,7 @@ use tollgate_process::die;
 use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
-use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::Lanes};
+use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::CROWDED, lanes::Lanes};
 use crate::{onset::Onset, partners::own_groups, view::SharedView};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
@@ -59,14 +59,22 @@ pub fn measure(
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
     let (mut is_starved, mut bad_link, started) = (false, BadLinkMemory::default(), Instant::now());
-    let mut seen_version = None;
+    let state = |own: OwnSlowness| {
+        let is_loaded = mesh.is_busy() || Slowness(meters.lane_wait_us.load(Relaxed)) >= CROWDED.into();
+        mesh.set_slowness(own.stated);
+        lanes
+            .set_slowness(OwnSlowness { of_busy_leaders: is_loaded.then(|| mesh.slowness_of_hubs()), ..own });
+    };
     let (mut usual, mut watch) = (None, None);
     loop {
         watch = has_team_leaders(&view.current())
             .then(|| watch.take().unwrap_or_else(|| OnsetWatch::new(storage)));
         let sleeper = mean_lateness(|late| {
-            if let Some((watch, usual)) = watch.as_mut().zip(usual) {
-                watch.wake(late, usual, storage, lanes);
+            meters.has_followers.store(mesh.has_followers(), Relaxed);
+            if let Some((watch, usual)) = watch.as_mut().zip(usual)
+                && let Some(own) = watch.wake(late, usual, storage)
+            {
+                state(own);
             }
         });
         lateness.add(sleeper + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
@@ -90,15 +98,12 @@ pub fn measure(
             continue;
         }
 
-        let factor = if is_starved { SPARED_FACTOR } else { 1 };
+        let factor = if is_starved && !mesh.has_followers() { SPARED_FACTOR } else { 1 };
         let present = factor * (lateness.median() + syncs.median());
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
         let view = view.current();
-        if seen_version.replace(view.version) != Some(view.version) {
-            meters.has_followers.store(crate::steering::has_followers(&view, id), Relaxed);
-        }
         let fault = mesh.probe_links(id, &Vec::from_iter(own_groups(&view, id)));
         let of_link = bad_link.added_slowness(started.elapsed(), fault);
         let has_bad_link = fault == LinkFault::Own && !of_link.is_zero();
@@ -108,9 +113,12 @@ pub fn measure(
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");
         meters.is_starved.store(is_starved, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
-        mesh.set_slowness(slowness);
-        let own = OwnSlowness { present: (present + of_link).into(), stated: slowness, has_bad_link };
-        lanes.set_slowness(watch.as_ref().map_or(own, |it| it.onset.raise(own)));
+        let own = OwnSlowness {
+            present: (present + of_link).into(),
+            has_bad_link,
+            ..OwnSlowness::steady(slowness)
+        };
+        state(watch.as_ref().map_or(own, |it| it.onset.raise(own)));
         usual = Some(own);
     }
 }
@@ -128,16 +136,18 @@ impl OnsetWatch {
         Self { onset, stages, storage: storage.totals() }
     }
 
-    fn wake(&mut self, lateness: Duration, usual: OwnSlowness, storage: &Storage, lanes: &Lanes) {
+    /// Returns the node's figures if they have changed.
+    fn wake(&mut self, lateness: Duration, usual: OwnSlowness, storage: &Storage) -> Option<OwnSlowness> {
         let (now, told) = (Instant::now(), self.onset.raise(usual).present);
         let other_waits = || {
             let before = replace(&mut self.storage, storage.totals());
             let waits = self.stages.iter_mut().map(StageThreads::take_mean_wait);
             waits.chain(sync_time(&before, &self.storage, now)).sum()
         };
-        if self.onset.wake(now, lateness, other_waits) && self.onset.raise(usual).present != told {
-            lanes.set_slowness(self.onset.raise(usual));
-        }
+        self.onset
+            .wake(now, lateness, other_waits)
+            .then(|| self.onset.raise(usual))
+            .filter(|it| it.present != told)
     }
 }
 

@@ -5,16 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use tollgate_admission::Meters;
 use tollgate_api::{LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
 use tollgate_directory::View;
-use tollgate_topology::{NodeId, Route, Team, Teams};
+use tollgate_topology::{NodeId, Route, Slowness, Team, Teams};
 
-use crate::upkeep::mesh_members;
+use crate::{lanes::CROWDED, upkeep::mesh_members};
 
 /// Validating is the only work that can leave a crowded lane at once, so clients are told of this many waits for it.
 const LANE_WAITS: u32 = 4;
-/// A whole team waits for its leader's lanes, so that node tells of this many more, up to a limit. An idle leader is a client's
-/// shortest way and adds nothing. One whose lanes work a fifth of the time adds 4 ms, which clients count four times.
-const TEAM_LANE_WAITS: u32 = 64;
-const MOST_FOR_A_TEAM_US: u32 = 10_000;
 
 fn teams(view: &View) -> Teams {
     Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id))
@@ -38,18 +34,15 @@ pub fn leaders(view: &View) -> Leaders {
     }
 }
 
-pub fn has_followers(view: &View, node: NodeId) -> bool {
-    teams(view).team_of(node).is_some_and(|team| team.leader == node && !team.followers.is_empty())
-}
-
+/// A whole team waits for its leader's lane. So that node takes clients only as a last resort once the lane is crowded. Until then it is
+/// their shortest way.
 pub fn slowness_us(meters: &Meters) -> u32 {
-    if meters.is_starved.load(Relaxed) {
-        return LAST_RESORT_SLOWNESS_US;
-    }
     let wait_us = meters.lane_wait_us.load(Relaxed);
-    let team_waits = if meters.has_followers.load(Relaxed) { TEAM_LANE_WAITS } else { 0 };
-    let for_lanes_us = LANE_WAITS * wait_us + MOST_FOR_A_TEAM_US.min(team_waits * wait_us);
-    meters.slowness_us.load(Relaxed).saturating_add(for_lanes_us)
+    let is_needed_by_team = meters.has_followers.load(Relaxed) && Slowness(wait_us) >= CROWDED.into();
+    match is_needed_by_team || meters.is_starved.load(Relaxed) {
+        true => LAST_RESORT_SLOWNESS_US,
+        false => meters.slowness_us.load(Relaxed).saturating_add(LANE_WAITS * wait_us),
+    }
 }
 
 #[cfg(test)]
@@ -57,13 +50,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_teams_leader_turns_clients_away_only_as_it_gets_busy() {
-        let stated_ms = |has_followers: bool| {
-            [0, 10, 60, 1000].map(|wait_us: u32| {
+    fn a_teams_leader_turns_clients_away_only_once_it_is_crowded() {
+        let stated_us = |has_followers: bool| {
+            [0, 60, 1000].map(|wait_us: u32| {
                 let (has_followers, lane_wait_us) = (has_followers.into(), wait_us.into());
-                slowness_us(&Meters { has_followers, lane_wait_us, ..Meters::default() }) / 1000
+                slowness_us(&Meters { has_followers, lane_wait_us, ..Meters::default() })
             })
         };
-        assert_eq!([false, true].map(stated_ms), [[0, 0, 0, 4], [0, 0, 4, 14]]);
+        assert_eq!([false, true].map(stated_us), [[0, 240, 4000], [0, 240, LAST_RESORT_SLOWNESS_US]]);
     }
 }

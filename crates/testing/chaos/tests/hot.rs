@@ -44,6 +44,7 @@ scenarios! {
     forger: "forgeries",
     hostile_client: "limited_dust_coins_per_s",
     slow_survivor: "bystanders_share",
+    zone_at_peak: "zone_slowest_s",
 }
 
 /// The requests that were still open are accepted later, and must not pass for payments that nobody sent.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tollgate_flow::LinkQueue;
 use tollgate_lane::LaneMessage;
 use tollgate_ledger::{Op, Write};
-use tollgate_topology::{GroupId, NodeId, Teams};
+use tollgate_topology::{GroupId, MOST_RELAYS, NodeId, Stage, Teams};
 
 use crate::rng::SimRng;
 use crate::server::SimInput;
@@ -142,11 +142,17 @@ pub struct Tap {
 pub struct Packet {
     pub from: NodeId,
     to: NodeId,
-    /// The relay that the packet must still pass through, if any.
-    via: Option<NodeId>,
+    /// The relay that the packet must pass next, if any, and how many more it may pass after that.
+    via: Option<(NodeId, u8)>,
     /// When it began its last hop. A packet that a script delivers has no such time.
     sent_at: Option<Duration>,
     pub message: LaneMessage,
+}
+
+impl Packet {
+    fn next_hop(&self) -> NodeId {
+        self.via.map_or(self.to, |(relay, _)| relay)
+    }
 }
 
 impl World {
@@ -172,19 +178,45 @@ impl World {
             }
             return;
         }
-        let via =
-            if self.mix.conditions.relayed && message.may_relay() { self.relay(from, to) } else { None };
+        let is_relayed = self.mix.conditions.relayed && message.may_relay();
+        let via = self.next_relay(from, from, to, if is_relayed { MOST_RELAYS } else { 0 });
         self.transmit(from, Packet { from, to, via, sent_at: None, message });
     }
 
-    /// Picks a relay. The real mesh takes a while to notice that a relay is dead, so this may pick a dead one.
-    fn relay(&self, from: NodeId, to: NodeId) -> Option<NodeId> {
-        let grid = Teams::new(&[], self.servers.iter().filter_map(|server| server.node)).squared();
-        grid.corners(from, to).into_iter().flatten().find(|&corner| self.seems_alive(corner))
+    /// Picks a relay as the mesh does, by the teams that node `at` knows. The mesh takes a while to notice that a relay is dead, so
+    /// this may pick a dead one.
+    fn next_relay(&mut self, at: NodeId, from: NodeId, to: NodeId, relays: u8) -> Option<(NodeId, u8)> {
+        let left = relays.checked_sub(1)?;
+        if !self.teams.contains_key(&at) {
+            let teams = self.teams_in_view_of(at);
+            self.teams.insert(at, teams);
+        }
+        let Some(teams) = &self.teams[&at] else {
+            let grid = Teams::new(&[], self.servers.iter().filter_map(|server| server.node)).squared();
+            let corner = grid.corners(at, to).into_iter().flatten().find(|&it| self.seems_alive(it));
+            return corner.map(|it| (it, 0));
+        };
+        let stages = teams.stages(at, to).into_iter().filter(|it| it.0 != Stage::OwnHub || at == from);
+        let mut relays = stages.flat_map(|(_, relays)| relays).flatten();
+        relays.find(|&it| it != from && self.seems_alive(it)).map(|it| (it, left))
+    }
+
+    /// `None` where the nodes share the leading.
+    fn teams_in_view_of(&self, node: NodeId) -> Option<Teams> {
+        let server = &self.servers[self.server_of(node)?];
+        let view = server.lanes().next()?.view();
+        let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired()).map(|it| it.id);
+        view.has_team_leaders(self.mix.replication, server.lanes().count())
+            .then(|| Teams::new(view.shards.routes(), members).squared())
+    }
+
+    /// A member's packets name its hub to every node that hears them.
+    pub fn announce_hub(&mut self, member: NodeId, hub: NodeId) {
+        self.teams.values_mut().flatten().for_each(|teams| teams.promote(member, hub));
     }
 
     fn transmit(&mut self, sender: NodeId, packet: Packet) {
-        let (conditions, receiver) = (self.mix.conditions, packet.via.unwrap_or(packet.to));
+        let (conditions, receiver) = (self.mix.conditions, packet.next_hop());
         let blocks_packet = |cut: &Cut| cut.blocks(sender, receiver, &packet.message);
         if let Some(tap) = self.tap.as_mut().filter(|tap| blocks_packet(&tap.way)) {
             tap.copies.push(packet.clone());
@@ -247,11 +279,12 @@ impl World {
     }
 
     pub fn arrive(&mut self, packet: Packet) {
-        let Some(server) = self.server_of(packet.via.unwrap_or(packet.to)) else { return };
+        let Some(server) = self.server_of(packet.next_hop()) else { return };
         match packet.via {
-            Some(relay) if self.servers[server].is_awake() => {
+            Some((relay, left)) if self.servers[server].is_awake() => {
                 tollgate_probe::reached("network: relayed");
-                self.transmit(relay, Packet { via: None, ..packet });
+                let via = self.next_relay(relay, packet.from, packet.to, left);
+                self.transmit(relay, Packet { via, ..packet });
             }
             Some(_) => tollgate_probe::reached("network: lost with its relay"),
             None => self.reach(server, packet.from, |world| {

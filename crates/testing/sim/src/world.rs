@@ -68,6 +68,8 @@ pub struct World {
     pub cuts: Vec<Cut>,
     pub witness_cuts: Vec<WitnessCut>,
     pub tap: Option<Tap>,
+    /// The teams by which each node relays, from its first relayed message until its view changes.
+    pub teams: BTreeMap<NodeId, Option<tollgate_topology::Teams>>,
     /// Whether the operator keeps the nodes' `seeds` up to date, as the deployment guide asks.
     pub has_live_seeds: bool,
     pub narrow_links: Option<NarrowLinks>,
@@ -148,6 +150,7 @@ impl World {
             cuts: Vec::new(),
             witness_cuts: Vec::new(),
             tap: None,
+            teams: BTreeMap::new(),
             has_live_seeds: true,
             narrow_links: None,
             is_scrambling: false,

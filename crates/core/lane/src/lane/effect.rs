@@ -49,6 +49,8 @@ pub enum LaneEffect {
     /// The other voters did not find a file that this node has written.
     LackedWitnesses,
     ViewChanged,
+    /// The node that leads most of the shards here, if one does, after a change among them.
+    Hub(Option<NodeId>),
 
     Outcome(u64, Box<CommandOutcome>),
     /// See [`tollgate_validator::ValidatorOutput::shard_replies`].

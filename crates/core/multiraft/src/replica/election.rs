@@ -14,6 +14,7 @@ use super::slow_members::Silences;
 use crate::ReplicaTuning;
 use crate::disk::Disk;
 use crate::raft_node::RaftNode;
+use crate::timeouts::{BUSY_LEADER_HEARD_EVERY, BUSY_TEAM_LEADER_MISSED_AFTER};
 use crate::timeouts::{EAGER_FOR, LONGEST_OVERTAKEN, MOST_DOUBLINGS};
 
 /// So few that a follower which wakes from a pause still listens for its leader for several turns.
@@ -41,6 +42,8 @@ pub(super) struct Election {
     /// The last term in which it has sent copies of them.
     asked_in: u64,
     silences: Silences,
+    /// Its leader leads a whole team, and so holds up three times as many payments if it stands still.
+    pub is_in_team: bool,
 }
 
 pub(super) enum Lateness {
@@ -66,6 +69,7 @@ impl Election {
             vote_requests,
             asked_in: 0,
             silences,
+            is_in_team: false,
         }
     }
 
@@ -230,7 +234,10 @@ impl Election {
         let timeout = if raft.leader().is_some() {
             self.timed_out = 0;
             // A leader that has been steady is missed sooner. That deposes it only if a majority misses it.
-            let wait = self.silences.patience_ticks(&self.tuning).max(self.tuning.election_ticks) * 2 / 3;
+            let wait = match self.is_in_team && self.silences.are_all_below(BUSY_LEADER_HEARD_EVERY) {
+                true => BUSY_TEAM_LEADER_MISSED_AFTER.div_duration_f32(self.tuning.tick).round() as usize,
+                false => self.silences.patience_ticks(&self.tuning).max(self.tuning.election_ticks) * 2 / 3,
+            };
             if raft.role() == StateRole::Follower && raft.is_voter() && raft.election_elapsed() + 1 >= wait {
                 return raft.campaign();
             }

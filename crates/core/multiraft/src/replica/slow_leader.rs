@@ -10,7 +10,13 @@
 //!    for as long as that lasts, so a hot shard goes round its voters once and stays.
 //!
 //! A [team's](super::team_leader) anchor decides for all its shards. It waits a quarter as long or less, since its node is on the path
-//! of three times as many payments.
+//! of three times as many payments. But a busy team's leader is slower than its followers by its load alone, and a handover leaves the
+//! successor a backlog and its own clients too. So three more rules hold there:
+//!
+//! 3. A follower counts as no quicker than most other teams' leaders.
+//! 4. A new leader first has time to work off the backlog, and four times as long if both others have lately had their turn.
+//! 5. A follower that is already slower than those leaders gets the team only after a longer wait. The planner gives it none, nor any
+//!    follower while commits are slow. A leader that has left is forgiven sooner, since its successor may be unable to carry the load.
 //!
 //! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
 //! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
@@ -42,6 +48,10 @@ const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 
 /// A leader that is twice as slow as a follower hands over after this long. One that is five times as slow takes a second.
 const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(16);
+
+/// Rule 4, after one predecessor, and the wait of rule 5.
+const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
+const BUSY_LEADER_MEMORY: Duration = Duration::from_secs(6);
 
 /// What a handover would move.
 #[derive(Clone, Copy)]
@@ -79,6 +89,10 @@ pub(super) struct MemberSlowness {
     as_leader: BTreeMap<NodeId, (Slowness, Now)>,
     /// Set while this replica leads and has a quicker follower: since when that counts.
     slower_since: Option<Now>,
+    /// See [`OwnSlowness::of_busy_leaders`]. Only an anchor has it.
+    of_leaders: Option<Slowness>,
+    /// Until then rule 4 keeps this leader.
+    settles_until: Now,
     /// Until then its commits count as slow.
     slow_commits_until: Now,
     /// The last term that it has won.
@@ -143,13 +157,19 @@ impl MemberSlowness {
             reached("slowness: it followed the leadership");
             self.as_leader.values_mut().for_each(|(_, heard)| *heard = now);
         }
-        self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOW_LEADER_MEMORY);
+        let memory = if self.of_leaders.is_some() { BUSY_LEADER_MEMORY } else { SLOW_LEADER_MEMORY };
+        self.as_leader.retain(|_, (_, heard)| now <= *heard + memory);
     }
 
     /// For a leader, the voters to which the planner must not give the leadership, perhaps including itself. One that is not answering
     /// counts as slow, since the directory takes seconds to miss a dead node, and meanwhile finds it the idlest.
     pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
         let mut fit = self.quick_voters(leader, own);
+        if let Some(usual) = self.of_leaders {
+            let is_calm = leader.now >= self.slow_commits_until;
+            fit.retain(|id| is_calm && self.expected(id.node).is_some_and(|it| !it.is_clearly_above(usual)));
+            fit.extend((!own.is_clearly_above(usual)).then_some(leader.id));
+        }
         fit.retain(|&id| id == leader.id || leader.is_answering(id));
         leader.membership.voters().filter(|id| !fit.contains(id)).map(|id| id.node).collect()
     }
@@ -223,10 +243,18 @@ impl MemberSlowness {
         (group, stake): (GroupId, Stake),
         leader: Option<Leadership<D>>,
     ) -> Option<ReplicaId> {
+        let of_leaders = own.and_then(|it| it.of_busy_leaders).filter(|_| matches!(stake, Stake::Team));
+        self.of_leaders = of_leaders;
         let leader = leader.zip(own);
         self.expire(now, leader.as_ref().map(|(_, own)| own.stated));
+        if leader.is_none() {
+            self.settles_until = now + TIME_TO_SETTLE * if self.as_leader.len() > 1 { 4 } else { 1 };
+        }
+        let may_go = |own: &OwnSlowness| {
+            of_leaders.is_none_or(|usual| now >= self.settles_until && own.present.is_clearly_above(usual))
+        };
         // A spell that is over is no reason to leave, though it is still one to be given nothing.
-        let leader = leader.map(|(leader, own)| (leader, own.present));
+        let leader = leader.filter(|(_, own)| may_go(own)).map(|(leader, own)| (leader, own.present));
         let mut successors =
             leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
         let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {
@@ -234,7 +262,10 @@ impl MemberSlowness {
             return None;
         };
         let quickest = successors.iter().filter_map(|it| self.expected(it.node)).min()?;
-        let due = *self.slower_since.get_or_insert(now) + stake.time_to_be_sure(own.into(), quickest.into());
+        let wait = stake.time_to_be_sure(own.into(), quickest.max(of_leaders.unwrap_or_default()).into());
+        let is_doubtful = of_leaders.is_some_and(|usual| quickest.is_clearly_above(usual));
+        let due =
+            *self.slower_since.get_or_insert(now) + if is_doubtful { wait.max(TIME_TO_SETTLE) } else { wait };
         if now < due || leader.raft.is_changing() {
             return None;
         }

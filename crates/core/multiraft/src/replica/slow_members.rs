@@ -57,6 +57,11 @@ impl Silences {
         (patience.div_duration_f32(tuning.tick) as usize).min(tuning.election_ticks << MOST_DOUBLINGS)
     }
 
+    /// Whether no recent silence has been this long.
+    pub fn are_all_below(&self, limit: Duration) -> bool {
+        !self.longest.0.is_zero() && self.longest.0 < limit
+    }
+
     pub fn has_heard(&self, node: NodeId, now: Now, within: Duration) -> bool {
         self.heard.get(&node).is_some_and(|&heard| now < heard + within)
     }

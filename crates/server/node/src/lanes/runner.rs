@@ -296,6 +296,7 @@ impl<'a> LaneRunner<'a> {
             LaneEffect::FindCursor(search) => archive::start_cursor_search(archiver, *search),
             LaneEffect::LackedWitnesses => archiver.doubt(),
             LaneEffect::ViewChanged => self.shared.view.publish(self.lane.view()),
+            LaneEffect::Hub(node) => self.shared.mesh.set_own_hub(node),
             LaneEffect::Outcome(tag, outcome) => self.commands.reply(tag, *outcome),
             LaneEffect::ShardReply(tag, reply) => self.shard_replies.reply(tag, reply),
             LaneEffect::Inspected(tag, inspection) => self.inspections.reply(tag, inspection.map(|it| *it)),
@@ -321,7 +322,7 @@ impl<'a> LaneRunner<'a> {
         for (to, message) in self.output.messages.drain(..) {
             if to == *id {
                 lanes.0[lanes.index_of(message.lane_key())].post([LaneInput::FromLane(message)]);
-            } else if batch.is_congested(to) || message.is_burst() {
+            } else if batch.is_congested(to) || message.is_burst() && batch.fears_bursts() {
                 for (traffic, part) in message.by_traffic() {
                     batch.send_as(traffic, to, part.lane_key(), options_for(&part), |it| encode(&part, it));
                 }

@@ -37,6 +37,7 @@ mod thousand;
 mod upgrade;
 mod validator_crash;
 mod witnesses;
+mod zone_at_peak;
 mod zone_loss;
 
 use anyhow::Result;
@@ -83,6 +84,7 @@ pub const ALL: &[Scenario] = &[
     issuer_rotation::SCENARIO,
     relays::SCENARIO,
     team_leaders::SCENARIO,
+    zone_at_peak::SCENARIO,
     http::SCENARIO,
     scale_out::SCENARIO,
     scale_in::SCENARIO,

@@ -26,8 +26,8 @@ const STOPS_WITHIN: Duration = Duration::from_secs(30);
 const GATHERS_WITHIN_S: f64 = 10.0;
 
 #[derive(Clone)]
-struct Team {
-    leader: usize,
+pub(super) struct Team {
+    pub leader: usize,
     followers: Vec<usize>,
     shards: usize,
 }
@@ -84,7 +84,7 @@ async fn judge_handover(harness: &mut Harness, figure: &'static str) -> Result<(
 }
 
 /// Waits until each team has one leader, and picks a team: that of `member`, if there is one.
-async fn any_team(harness: &mut Harness, member: Option<usize>) -> Result<Team> {
+pub(super) async fn any_team(harness: &mut Harness, member: Option<usize>) -> Result<Team> {
     loop {
         harness.settle().await?;
         harness.wait_until(async |harness| teams(harness).await.err().map(|it| format!("{it:#}"))).await?;

@@ -61,7 +61,7 @@ fn they_are_rebuilt_there_even_if_it_is_too_slow_to_lead() {
     with_six_nodes(3, |script, nodes| {
         for (server, &node) in nodes.iter().enumerate() {
             let us = Slowness(if node == nodes[1] { 40_000 } else { 2_000 });
-            let slowness = OwnSlowness { present: us, stated: us, has_bad_link: false };
+            let slowness = OwnSlowness::steady(us);
             script.world.feed_all(server, || SimInput::Slowness(slowness));
         }
         script.wait_for("the handovers", |script| led_by(script, nodes[1]).is_empty());

@@ -132,7 +132,7 @@ fn leaders(script: &AttackScript) -> BTreeMap<BTreeSet<NodeId>, BTreeSet<Option<
 #[cfg(test)]
 mod tests {
     use tollgate_directory::DirectoryCommand;
-    use tollgate_topology::FORMAT;
+    use tollgate_topology::{FORMAT, OwnSlowness, Slowness};
 
     use super::*;
     use crate::{Attack, world::World};
@@ -264,5 +264,68 @@ mod tests {
                 assert!(turns.len() <= 3 && leader(script).is_some(), "in 75 s it was led by {turns:?}");
             },
         );
+    }
+
+    /// For so many seconds, each member of a busy team states `slowness_ms` of its place in `members`, of whether it leads, and of the
+    /// seconds that it has led. Other teams' leaders state 4 ms. Returns the places of the leaders in turn.
+    fn busy_turns(
+        script: &mut AttackScript,
+        seconds: u32,
+        slowness_ms: impl Fn(usize, bool, u32) -> u32,
+    ) -> Vec<usize> {
+        let (members, mut turns, mut led_steps) = (script.members::<3>(), Vec::new(), 0);
+        for _ in 0..10 * seconds {
+            let place = members.iter().position(|&it| Some(it) == leader(script));
+            led_steps = if place.is_some() && place == turns.last().copied() { led_steps + 1 } else { 0 };
+            turns.extend(place.filter(|it| turns.last() != Some(it)));
+            for (place, node) in members.into_iter().enumerate() {
+                let own = Slowness(1_000 * slowness_ms(place, script.leads(node), led_steps / 10));
+                let own = OwnSlowness { of_busy_leaders: Some(Slowness(4_000)), ..OwnSlowness::steady(own) };
+                script.world.feed_all(script.server(node), || SimInput::Slowness(own));
+            }
+            script.wait(Duration::from_millis(100));
+        }
+        turns
+    }
+
+    fn with_a_busy_team(play: impl Fn(&mut AttackScript)) {
+        run(
+            |mix| mix.settings.balancing = false,
+            FORMAT,
+            |script| {
+                assert_eq!(busy_turns(script, 10, |_, leads, _| if leads { 5 } else { 1 }), [0]);
+                play(script);
+            },
+        );
+    }
+
+    #[test]
+    fn a_busy_leader_leaves_only_if_it_is_slower_than_other_leaders_and_its_successor_has_time_to_settle() {
+        with_a_busy_team(|script| {
+            let turns = busy_turns(script, 20, |place, leads, led_s| match (place, leads, led_s) {
+                (0, true, _) => 20,
+                (_, true, 0) => 100,
+                (_, true, _) => 5,
+                (_, false, _) => 1 + place as u32,
+            });
+            assert_eq!(turns, [0, 1]);
+        });
+    }
+
+    #[test]
+    fn a_busy_leader_sits_out_a_spell_if_its_followers_are_slow_too() {
+        with_a_busy_team(|script| {
+            let spell = |place, _, _| if place == 0 { 60 } else { 10 };
+            assert_eq!(busy_turns(script, 1, spell), [0]);
+            assert_eq!(busy_turns(script, 2, spell).len(), 2);
+        });
+    }
+
+    #[test]
+    fn a_team_that_overloads_every_leader_does_not_go_round_and_round() {
+        with_a_busy_team(|script| {
+            let turns = busy_turns(script, 10, |_, leads, led_s| if leads { 40 << led_s.min(2) } else { 2 });
+            assert!(turns.len() <= 3, "in 10 s it was led by {turns:?}");
+        });
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A client has an order of preference, and uses the first few endpoints in it that are not resting. An endpoint rests
 //! after it has failed or been slow, and the next in the order stands in for it. Every rest ends, so clients that
-//! began evenly spread over the nodes return to that spread.
+//! began evenly spread over the nodes return to that spread. Where a client routes, a follower's first stand-in is its *mate*, the
+//! other follower of its team.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,11 @@ use crate::Endpoint;
 
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const REST_WHEN_SLOW: Duration = Duration::from_secs(30);
+/// A follower that is clearly slower than most leaves its requests to its mate for this long.
+const REST_BESIDE_MATE: Duration = Duration::from_secs(10);
+/// A client takes this long on average to make that move. If all moved at once, they would overload the mate before it could say so.
+const MOVE_AFTER_S: f64 = 1.5;
+const LATENCY_NOISE_S: f64 = 0.0015;
 /// This often, the slowest endpoint rests if it is twice as slow as the quickest.
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// At one review in so many it rests anyway, since all the endpoints in use may be slow.
@@ -60,6 +66,7 @@ pub(super) struct Balancer {
     typical: Average,
     review_at: Instant,
     may_suspect_at: Instant,
+    relieved_at: Instant,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +75,9 @@ struct Record {
     slowness_s: f64,
     shunned_until: Option<Instant>,
     rests_until: Option<Instant>,
+    mates: Vec<usize>,
+    /// What it had stated, if it rests for being slower than its mate.
+    rested_at_s: Option<f64>,
 }
 
 #[derive(Clone, Default)]
@@ -99,6 +109,7 @@ impl Balancer {
             typical: Average::default(),
             review_at,
             may_suspect_at: now,
+            relieved_at: now,
         }
     }
 
@@ -106,6 +117,20 @@ impl Balancer {
     pub fn prefer(&mut self, order: Vec<usize>, links: usize) {
         assert!(order.len() == self.order.len() && (1..=order.len()).contains(&links));
         (self.order, self.links) = (order, links);
+    }
+
+    /// Names the endpoints that take requests for each team.
+    pub fn set_mates<'a>(&mut self, teams: impl Iterator<Item = &'a [usize]>) {
+        self.records.iter_mut().for_each(|it| it.mates.clear());
+        for doors in teams {
+            for &door in doors {
+                self.records[door].mates.extend(doors.iter().filter(|&&it| it != door));
+            }
+        }
+    }
+
+    fn rest_ends(&self, now: Instant, endpoint: usize) -> Option<Instant> {
+        self.records[endpoint].rests_until.filter(|&until| now < until)
     }
 
     pub fn links(&self) -> usize {
@@ -118,15 +143,23 @@ impl Balancer {
 
     /// The endpoints to keep links to. One that cannot be counted on yet is among them, and so is a stand-in for it.
     pub fn wanted(&self, now: Instant, mut can_count_on: impl FnMut(usize) -> bool) -> Vec<usize> {
-        let mut order = self.order.clone();
-        order.sort_by_key(|&it| self.records[it].rests_until.filter(|&until| now < until));
-        let mut missing = self.links;
-        let is_needed = |&it: &usize| {
-            let is_needed = missing > 0;
-            missing = missing.saturating_sub(usize::from(can_count_on(it)));
-            is_needed
+        let (preferred, mut wanted, mut missing) = (&self.order[..self.links], Vec::new(), self.links);
+        let mut take = |it: usize| {
+            let is_new = !wanted.contains(&it);
+            wanted.extend(is_new.then_some(it));
+            is_new && can_count_on(it)
         };
-        order.into_iter().take_while(is_needed).collect()
+        for &first in preferred {
+            let mates = self.records[first].mates.iter().copied().filter(|it| !preferred.contains(it));
+            let mut fit = [first].into_iter().chain(mates).filter(|&it| self.rest_ends(now, it).is_none());
+            missing -= usize::from(fit.any(&mut take));
+        }
+        let mut order = self.order.clone();
+        order.sort_by_key(|&it| self.rest_ends(now, it));
+        for it in order {
+            missing -= usize::from(missing > 0 && take(it));
+        }
+        wanted
     }
 
     /// Whether some other endpoint is not known to be in trouble.
@@ -172,6 +205,7 @@ impl Balancer {
     pub fn note_failure(&mut self, now: Instant, endpoint: usize) {
         self.shun(now, endpoint);
         self.records[endpoint].rests_until = Some(now + REST_AFTER_FAILURE);
+        self.records[endpoint].rested_at_s = None;
     }
 
     /// Lets an endpoint rest that may be cut off from some shard, unless another has just been made to.
@@ -179,6 +213,32 @@ impl Balancer {
         if now >= self.may_suspect_at {
             self.may_suspect_at = now + SUSPECT_EVERY;
             self.note_failure(now, endpoint);
+        }
+    }
+
+    /// Lets the followers `in_use` rest that say they are clearly slower than most, unless their mates are no better.
+    pub fn relieve_slow_followers(&mut self, now: Instant, in_use: &[usize]) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.relieved_at, now));
+        let mut stated = Vec::from_iter(in_use.iter().map(|&it| self.records[it].slowness_s));
+        stated.sort_unstable_by(f64::total_cmp);
+        for &endpoint in in_use.iter().filter(|&&it| self.rest_ends(now, it).is_none()).collect::<Vec<_>>() {
+            let Record { slowness_s, ref mates, .. } = self.records[endpoint];
+            let is_slower_than = |other_s: f64| slowness_s > 1.5 * other_s + LATENCY_NOISE_S;
+            let is_better = |&it: &usize| {
+                self.rest_ends(now, it).is_none() || self.records[it].rested_at_s.is_some_and(is_slower_than)
+            };
+            let Some(mate) = mates.iter().copied().filter(|it| !in_use.contains(it)).find(is_better) else {
+                continue;
+            };
+            let is_time = self.is_shunned(now, endpoint)
+                || rand::random::<f64>() * MOVE_AFTER_S < elapsed.as_secs_f64();
+            if is_time && is_slower_than(stated[stated.len() / 2]) {
+                self.records[mate].rests_until = None;
+                let record = &mut self.records[endpoint];
+                // It is judged afresh when it is back.
+                record.rested_at_s = Some(std::mem::take(&mut record.slowness_s));
+                record.rests_until = Some(now + REST_BESIDE_MATE.mul_f64(rand::random_range(1.0..1.5)));
+            }
         }
     }
 
@@ -263,5 +323,48 @@ mod tests {
         assert_eq!(balancer.wanted(now, |_| true), [2, 1]);
         assert_eq!(balancer.wanted(now + REST_WHEN_SLOW, |it| it != 3), [3, 2, 1]);
         assert_eq!(balancer.wanted(now + REST_WHEN_SLOW, |_| true), [3, 2]);
+    }
+
+    /// Four teams, whose followers are 0 and 4, 1 and 5, and so on.
+    fn of_teams(now: Instant) -> Balancer {
+        let mut balancer = Balancer::new(now, vec![0, 1, 2, 3, 7, 6, 5, 4], 4);
+        balancer.set_mates([[0, 4], [1, 5], [2, 6], [3, 7]].iter().map(|it| &it[..]));
+        balancer
+    }
+
+    #[test]
+    fn a_follower_that_fails_leaves_its_teams_requests_to_its_mate() {
+        let now = Instant::now();
+        let mut balancer = of_teams(now);
+        assert_eq!(balancer.wanted(now, |it| it != 1), [0, 1, 5, 2, 3]);
+        balancer.note_failure(now, 1);
+        assert_eq!(balancer.wanted(now, |_| true), [0, 5, 2, 3]);
+        balancer.note_failure(now, 5);
+        assert_eq!(balancer.wanted(now, |_| true), [0, 2, 3, 7]);
+        assert_eq!(balancer.wanted(now + REST_AFTER_FAILURE, |_| true), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_slow_follower_rests_unless_its_mate_has_failed_or_is_no_better() {
+        let mut now = Instant::now();
+        let mut balancer = of_teams(now);
+        balancer.note_failure(now, 6);
+        for (slow, slowness_ms, wanted) in
+            [(2, 9, [0, 1, 2, 3]), (1, 9, [0, 5, 2, 3]), (5, 9, [0, 5, 2, 3]), (5, 20, [0, 1, 2, 3])]
+        {
+            now += Duration::from_secs_f64(MOVE_AFTER_S);
+            let in_use = balancer.wanted(now, |_| true);
+            for &it in &in_use {
+                balancer.note_answers(
+                    now,
+                    it,
+                    1,
+                    30 * MS,
+                    if it == slow { slowness_ms * MS } else { 3 * MS },
+                );
+            }
+            balancer.relieve_slow_followers(now, &in_use);
+            assert_eq!(balancer.wanted(now, |_| true), wanted);
+        }
     }
 }

@@ -24,6 +24,9 @@ const LOYALTY: f64 = 0.8;
 const ROUTED_LOAD_OFFSET: usize = 16;
 /// Differences in latency that are small beside this are noise.
 const LATENCY_OFFSET_S: f64 = 0.002;
+/// A client that routes keeps every link busy. So a node that answers nothing for longer than an election takes is cut off from the
+/// others, even if it gives signs of life.
+const ROUTED_SILENCE: Duration = Duration::from_secs(1);
 /// [`Policy::InTurn`] gives up a stream after this much silence. The time doubles up to three times while no answer
 /// comes, in case the endpoint is only slow.
 const IN_TURN_SILENCE: Duration = Duration::from_secs(1);
@@ -120,9 +123,10 @@ impl Pool {
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
-        // A client that routes avoids a slow endpoint request by request. A stand-in would lack its row and column.
-        if self.fan_out() == 1 {
-            self.balancer.review(now, &Vec::from_iter(self.up()));
+        // A client that routes avoids a slow endpoint request by request. Any stand-in but its mate would lack its row and column.
+        match self.fan_out() {
+            1 => self.balancer.review(now, &Vec::from_iter(self.up())),
+            _ => self.balancer.relieve_slow_followers(now, &Vec::from_iter(self.up())),
         }
         let (has_link, links) = (self.has_responsive_link(), self.balancer.links());
         let (mut opening, failed_before) = (0, self.failures.saturating_sub(1));
@@ -166,6 +170,8 @@ impl Pool {
             self.router.as_mut().and_then(|it| it.tend(now, calls_made, &self.endpoints))
         {
             self.balancer.prefer(order, links);
+            let teams = self.router.iter().filter_map(Router::layout).flat_map(|it| &it.teams);
+            self.balancer.set_mates(teams.map(|it| &it.doors[..]));
         }
     }
 
@@ -192,9 +198,19 @@ impl Pool {
     pub fn is_hung(&self, now: Instant, endpoint: usize) -> bool {
         let peer @ Peer { heard_at, silences, .. } = &self.peers[endpoint];
         peer.oldest_open().is_some_and(|sent| match self.is_balanced {
-            true => now > sent + self.patience || (peer.is_unresponsive && self.has_responsive_link()),
+            true => {
+                now > sent + self.patience
+                    || (peer.is_unresponsive && self.has_responsive_link())
+                    || (now > sent.max(*heard_at) + ROUTED_SILENCE && self.do_others_answer(now))
+            }
             false => now > sent.max(*heard_at) + IN_TURN_SILENCE * (1 << silences.min(&3)),
         })
+    }
+
+    /// Whether the client routes, and most of its links have only just answered.
+    fn do_others_answer(&self, now: Instant) -> bool {
+        let answering = self.up().filter(|&it| now < self.peers[it].heard_at + ROUTED_SILENCE / 4);
+        self.fan_out() > 1 && 2 * answering.count() >= self.up().count()
     }
 
     pub fn fail(&mut self, now: Instant, endpoint: usize) {

@@ -25,6 +25,8 @@ const FEW: usize = 9;
 const MOST_TEAMS: usize = 24;
 /// What an endpoint's cost is multiplied by, for each number of hops between its team and the home's.
 const HOP_FACTORS: [f64; 3] = [1.0, 4.0, 16.0];
+/// The same where teams have followers. One that stands in for its mate has twice the load, and must be able to pass some on.
+const TEAM_HOP_FACTORS: [f64; 3] = [1.0, 2.5, 4.0];
 
 /// Decides whether a client routes, and over which links.
 pub(super) struct Router {
@@ -174,9 +176,11 @@ impl Division {
     /// The cheapest endpoint for the request, given its distance from the home. It is `avoid` only if no other is left.
     pub fn choose(&mut self, request: &ClientRequest<Bytes>, avoid: Option<usize>) -> Option<usize> {
         let home = home_prefix(request).and_then(|prefix| self.layout.home_of(prefix));
+        let factors =
+            if self.layout.teams.len() < self.layout.nodes { TEAM_HOP_FACTORS } else { HOP_FACTORS };
         let rank = |it: &Candidate| {
             let ends = self.layout.places[it.endpoint].zip(home);
-            let cost = it.latency_s * it.load * HOP_FACTORS[ends.map_or(2, |(from, to)| from.hops_to(to))];
+            let cost = it.latency_s * it.load * factors[ends.map_or(2, |(from, to)| from.hops_to(to))];
             // Positive numbers have the order of their bits.
             (Some(it.endpoint) == avoid, it.is_shunned, cost.to_bits())
         };

@@ -12,8 +12,7 @@ use crate::server::SimInput;
 const USUAL_US: u32 = 2_000;
 
 fn set_slowness(script: &mut AttackScript, node: NodeId, present_us: u32, stated_us: u32) {
-    let slowness =
-        OwnSlowness { present: Slowness(present_us), stated: Slowness(stated_us), has_bad_link: false };
+    let slowness = OwnSlowness { present: Slowness(present_us), ..OwnSlowness::steady(Slowness(stated_us)) };
     script.world.feed_all(script.server(node), || SimInput::Slowness(slowness));
 }
 
