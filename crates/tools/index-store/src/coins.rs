@@ -6,8 +6,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use tollgate_payment::{Amount, Input, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Input, PaymentId};
 
+use crate::account::{Account, COIN};
 use crate::sql::{Row, Transaction, row};
 
 #[derive(Default)]
@@ -33,7 +34,7 @@ impl CoinChanges {
             let coins = self.is_made.iter().filter(|(_, is_made)| **is_made == wanted);
             let mut keys = Vec::from_iter(coins.map(|(coin, _)| key(coin)));
             keys.sort_unstable();
-            Vec::from_iter(keys.iter().map(|key| row![&key[..]]))
+            Vec::from_iter(keys.into_iter().map(|key| row![key]))
         };
         let (spent, mut made): (Vec<Row>, Vec<Row>) = (keys(false), keys(true));
         if !transaction.run("SELECT key FROM unbacked LIMIT 1", row![]).await?.is_empty() {
@@ -54,29 +55,27 @@ impl CoinChanges {
 }
 
 pub(crate) const COINS: &str = "coins (key)";
-const KEY_BYTES: usize = 75;
-const TAG: u8 = 2;
 
-/// The keys of an owner's coins begin with the first, and are below the second.
-pub(crate) fn bounds(owner: &PublicKey) -> [Vec<u8>; 2] {
-    [TAG, TAG + 1].map(|tag| [&owner.0[..], &[tag]].concat())
+/// The keys of an account's coins begin with the first, and are below the second.
+pub(crate) fn bounds(account: Account) -> [Vec<u8>; 2] {
+    [COIN, COIN + 1].map(|kind| account.head(kind))
 }
 
-pub(crate) fn key(coin: &Input) -> [u8; KEY_BYTES] {
-    let mut key = [0; KEY_BYTES];
-    key[..32].copy_from_slice(&coin.owner.0);
-    key[32] = TAG;
-    key[33..41].copy_from_slice(&coin.amount.get().to_be_bytes());
-    key[41..73].copy_from_slice(&coin.coin.payment.0);
-    key[73..].copy_from_slice(&coin.coin.index.to_be_bytes());
+pub(crate) fn key(coin: &Input) -> Vec<u8> {
+    let mut key = Account::of(coin).head(COIN);
+    key.extend(coin.amount.get().to_be_bytes());
+    key.extend(coin.coin.payment.0);
+    key.extend(coin.coin.index.to_be_bytes());
     key
 }
 
 pub(crate) fn coin(key: &[u8]) -> Result<Input> {
-    let key: &[u8; KEY_BYTES] = key.try_into()?;
-    Ok(Input::new(
-        PaymentId(key[41..73].try_into()?).coin(u16::from_be_bytes([key[73], key[74]])),
-        PublicKey(key[..32].try_into()?),
-        Amount::new(u64::from_be_bytes(key[33..41].try_into()?)).context("a coin has no amount")?,
-    ))
+    let (Account { owner, asset }, rest) = Account::of_key(key)?;
+    let rest: &[u8; 42] = rest.try_into()?;
+    Ok(Input {
+        owner,
+        asset,
+        amount: Amount::new(u64::from_be_bytes(rest[..8].try_into()?)).context("a coin has no amount")?,
+        coin: PaymentId(rest[8..40].try_into()?).coin(u16::from_be_bytes([rest[40], rest[41]])),
+    })
 }

@@ -3,15 +3,15 @@
 use anyhow::{Context, Result, ensure};
 use tollgate_payment::{Input, LedgerId, PublicKey};
 
-use crate::posting::entry_head;
+use crate::account::ENTRY;
 use crate::rewind::restart_at;
 use crate::settle::ENTRIES;
 use crate::sql::{Access, Pool, Transaction, Value, row};
-use crate::{Position, Totals, coins};
+use crate::{Account, Position, Totals, coins};
 
 /// The version of the tables, and of what is encoded in them.
-pub(crate) const FORMAT: u32 = 3;
-/// This one is [upgraded](Database::upgrade).
+pub(crate) const FORMAT: u32 = 4;
+/// This one and the next are [upgraded](Database::upgrade).
 const OLDEST_FORMAT: u32 = 2;
 const COINS_AT_ONCE: u32 = 50_000;
 
@@ -105,6 +105,7 @@ impl Database {
         }
         transaction.script(include_str!("schema.sql")).await?;
         transaction.script(include_str!("hooks.sql")).await?;
+        transaction.script(include_str!("transfers.sql")).await?;
         Ok(Some(Creation { transaction, database: self, cut_us: None }))
     }
 
@@ -153,7 +154,7 @@ impl Database {
 impl Creation<'_> {
     /// Adds coins that were unspent at the start.
     pub async fn add(&mut self, coins: &[Input]) -> Result<()> {
-        let mut keys = Vec::from_iter(coins.iter().map(|coin| row![&coins::key(coin)[..]]));
+        let mut keys = Vec::from_iter(coins.iter().map(|coin| row![coins::key(coin)]));
         keys.sort_unstable();
         self.transaction.insert(coins::COINS, &keys).await
     }
@@ -181,13 +182,13 @@ impl Creation<'_> {
     }
 
     async fn open_balances(&mut self, start_us: u64) -> Result<()> {
-        let (mut after, mut open) = (Value::from(Vec::new()), None::<(PublicKey, Totals)>);
-        let entry = |(owner, totals): (PublicKey, Totals)| {
-            let key = Position::end_of(start_us).key(&entry_head(&owner));
+        let (mut after, mut open) = (Value::from(Vec::new()), None::<(Account, Totals)>);
+        let entry = |(account, totals): (Account, Totals)| {
+            let key = Position::end_of(start_us).key(&account.head(ENTRY));
             row![key, Value::Null, start_us, Value::encode(&totals), Value::Null]
         };
         loop {
-            // An entry's key is below those of its owner's coins, so this never meets one.
+            // An entry's key is below those of its account's coins, so this never meets one.
             let sql = "SELECT key FROM coins WHERE key > $1 ORDER BY key LIMIT $2";
             let (keys, mut entries) =
                 (self.transaction.run(sql, row![after, COINS_AT_ONCE]).await?, Vec::new());
@@ -196,8 +197,8 @@ impl Creation<'_> {
             };
             for key in &keys {
                 let coin = coins::coin(key[0].bytes())?;
-                entries.extend(open.take_if(|(owner, _)| *owner != coin.owner).map(entry));
-                let (_, totals) = open.get_or_insert((coin.owner, Totals::default()));
+                entries.extend(open.take_if(|(account, _)| *account != Account::of(&coin)).map(entry));
+                let (_, totals) = open.get_or_insert((Account::of(&coin), Totals::default()));
                 totals.balance += u128::from(coin.amount.get());
                 totals.coins += 1;
             }

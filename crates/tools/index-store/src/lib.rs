@@ -6,17 +6,20 @@
 //!
 //! Invariants:
 //! 1. Every posting that a reader's stored cursor has passed is in the inbox or is settled.
-//! 2. A partition's entries and coins are exactly the ledger at its settled time. One transaction moves all three, and it
+//! 2. A partition's entries, coins and paid keys are exactly the ledger at its settled time. One transaction moves them all, and it
 //!    takes only postings later than that time, so none counts twice.
 //! 3. Only a [rewind](Database::rewind) moves that time back, and it takes every cursor along.
 //!
 //! Each database keeps these by itself. No transaction spans two.
 
+mod account;
+mod bodies;
 mod coins;
 mod database;
 mod hook_log;
 mod hooks;
 mod inbox;
+mod keys;
 mod posting;
 mod queues;
 mod records;
@@ -28,10 +31,13 @@ mod snapshot;
 mod sql;
 mod upgrade;
 
+pub use account::Account;
+pub use bodies::Place;
 pub use database::{Creation, Database, Layout, Misfit, State};
 pub use hook_log::{LogCursor, LogPage, Reach};
 pub use hooks::{Hook, HookId, Overtaken};
 pub use inbox::{Appended, complete_time, reader_range};
+pub use keys::{Paid, Terms};
 pub use posting::{Entry, Position, Posting, Totals};
 pub use queues::Event;
 pub use records::{Record, Start};

@@ -1,23 +1,43 @@
-//! What one payment means to one owner, and the owner's totals after it.
+//! What one payment means to one account, and the account's totals after it.
+
+use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_feed::Accepted;
-use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId, PaymentKind, PublicKey};
+use tollgate_payment::{Amount, Asset, CoinId, Input, Payment, PaymentId, PaymentKind, PublicKey};
+
+use crate::{Account, Terms};
 
 /// A payout to thousands would otherwise be stored thousands of times.
 const MAX_COUNTERPARTIES: usize = 4;
+const HAS_MORE: u8 = 0x80;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Posting {
     pub owner: PublicKey,
     pub id: PaymentId,
     pub timestamp_us: u64,
-    kind: u8,
+    class: Class,
     pub reference: Vec<u8>,
     inputs: Vec<(CoinId, Amount)>,
     outputs: Vec<(u16, Amount)>,
     /// The first few payers if the owner gained, and otherwise the first few payees.
     pub counterparties: Vec<PublicKey>,
+}
+
+/// It is one byte for a payment of version 1, as in the tables' earlier formats.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Class {
+    kind: u8,
+    more: More,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct More {
+    asset: Asset,
+    is_exchange: bool,
+    key: Option<([u8; 16], Terms)>,
 }
 
 /// A payment's place in time. A shard never gives a timestamp twice, so the ID's prefix tells the rest apart.
@@ -27,7 +47,7 @@ pub struct Position {
     pub prefix: u32,
 }
 
-/// An owner's sums since the index began.
+/// An account's sums since the index began.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
     pub balance: u128,
@@ -43,38 +63,62 @@ pub struct Entry {
 }
 
 impl Posting {
-    /// One for each owner of an input or an output.
+    /// One for each account that has an input or an output.
     pub fn all_of(accepted: &Accepted) -> Vec<Self> {
         let payment = Payment::of_valid_bytes(accepted.signed.clone());
-        let mut owners = Vec::from_iter(payment.inputs().map(|it| it.owner));
-        owners.extend(payment.outputs().map(|it| it.owner));
-        let (payers, payees) = owners.split_at(payment.input_count().into());
-        let (payers, payees) = (first_few(payers), first_few(payees));
-        owners.sort_unstable();
-        owners.dedup();
-        let mut postings = Vec::from_iter(owners.iter().map(|&owner| Self {
-            owner,
+        let mut accounts = Vec::from_iter(payment.inputs().chain(payment.coins()).map(|it| Account::of(&it)));
+        let (payers, payees) = accounts.split_at(payment.input_count().into());
+        let (keyed, payers, payees) = (payers.first().copied(), first_few(payers), first_few(payees));
+        accounts.sort_unstable();
+        accounts.dedup();
+        let mut postings = Vec::from_iter(accounts.iter().map(|&account| Self {
+            owner: account.owner,
             id: accepted.id,
             timestamp_us: accepted.timestamp,
-            kind: payment.kind() as u8,
+            class: Class {
+                kind: payment.kind() as u8,
+                more: More {
+                    asset: account.asset,
+                    is_exchange: false,
+                    key: payment.key().filter(|_| keyed == Some(account)).map(|it| (it.to_bytes(), Terms::of(&payment))),
+                },
+            },
             reference: payment.reference().into(),
             inputs: Vec::new(),
             outputs: Vec::new(),
             counterparties: Vec::new(),
         }));
-        let of = |owner| owners.binary_search(&owner).expect("every owner is listed");
-        payment.inputs().for_each(|it| postings[of(it.owner)].inputs.push((it.coin, it.amount)));
-        payment.coins().for_each(|it| postings[of(it.owner)].outputs.push((it.coin.index, it.amount)));
-        for posting in &mut postings {
-            let others = if posting.received() > 0 { &payers } else { &payees };
-            let others = others.iter().copied().filter(|it| *it != posting.owner);
-            posting.counterparties = others.take(MAX_COUNTERPARTIES).collect();
+        let of = |coin: &Input| accounts.binary_search(&Account::of(coin)).expect("every account is listed");
+        payment.inputs().for_each(|it| postings[of(&it)].inputs.push((it.coin, it.amount)));
+        payment.coins().for_each(|it| postings[of(&it)].outputs.push((it.coin.index, it.amount)));
+        for of_owner in postings.chunk_by_mut(|a, b| a.owner == b.owner) {
+            let assets_paid = of_owner.iter().filter(|it| !it.inputs.is_empty()).count();
+            for posting in of_owner {
+                posting.class.more.is_exchange = assets_paid > usize::from(!posting.inputs.is_empty());
+                let others = if posting.received() > 0 { &payers } else { &payees };
+                let others = others.get(&posting.account().asset).into_iter().flatten().copied();
+                posting.counterparties = others.filter(|it| *it != posting.owner).take(MAX_COUNTERPARTIES).collect();
+            }
         }
         postings
     }
 
+    pub fn account(&self) -> Account {
+        Account { owner: self.owner, asset: self.class.more.asset }
+    }
+
     pub fn kind(&self) -> PaymentKind {
-        [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][usize::from(self.kind)]
+        [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][usize::from(self.class.kind)]
+    }
+
+    /// Whether the payment also spends coins that the owner has in another asset.
+    pub fn is_exchange(&self) -> bool {
+        self.class.more.is_exchange
+    }
+
+    /// A payment's key belongs to the owner of its first input.
+    pub(crate) fn key(&self) -> Option<([u8; 16], Terms)> {
+        self.class.more.key
     }
 
     pub fn position(&self) -> Position {
@@ -83,12 +127,12 @@ impl Posting {
 
     /// The owner's coins that the payment spent.
     pub fn spent(&self) -> impl Iterator<Item = Input> {
-        self.inputs.iter().map(|&(coin, amount)| Input::new(coin, self.owner, amount))
+        self.inputs.iter().map(|&(coin, amount)| Input::new(coin, self.owner, amount).of(self.class.more.asset))
     }
 
     /// The owner's coins that the payment made.
     pub fn made(&self) -> impl Iterator<Item = Input> {
-        self.outputs.iter().map(|&(index, amount)| Input::new(self.id.coin(index), self.owner, amount))
+        self.outputs.iter().map(|&(index, amount)| Input::new(self.id.coin(index), self.owner, amount).of(self.class.more.asset))
     }
 
     /// The owner's own money that came back.
@@ -117,27 +161,35 @@ impl Position {
     }
 }
 
-/// What the keys of an owner's entries begin with.
-pub(crate) fn entry_head(owner: &PublicKey) -> Vec<u8> {
-    [&owner.0[..], &[1]].concat()
+impl BorshSerialize for Class {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.more == More::default() {
+            true => self.kind.serialize(writer),
+            false => (self.kind | HAS_MORE, self.more).serialize(writer),
+        }
+    }
 }
 
-/// What the labels of an owner's entries with this reference begin with.
-pub(crate) fn label_head(owner: &PublicKey, reference: &[u8]) -> Vec<u8> {
-    [&owner.0[..], &[0, reference.len() as u8], reference].concat()
+impl BorshDeserialize for Class {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let byte = u8::deserialize_reader(reader)?;
+        let more = if byte & HAS_MORE == 0 { More::default() } else { More::deserialize_reader(reader)? };
+        Ok(Self { kind: byte & !HAS_MORE, more })
+    }
 }
 
 fn sum<T>(coins: &[(T, Amount)]) -> u64 {
     coins.iter().map(|(_, amount)| amount.get()).sum()
 }
 
-/// One more than is kept, since one of them may be the posting's own owner.
-fn first_few(owners: &[PublicKey]) -> Vec<PublicKey> {
-    let mut few = Vec::new();
-    for owner in owners {
+/// The first owners in each asset. It has one more than is kept, since one of them may be the posting's own.
+fn first_few(accounts: &[Account]) -> BTreeMap<Asset, Vec<PublicKey>> {
+    let mut of_asset = BTreeMap::<_, Vec<_>>::new();
+    for Account { owner, asset } in accounts {
+        let few = of_asset.entry(*asset).or_default();
         if few.len() <= MAX_COUNTERPARTIES && !few.contains(owner) {
             few.push(*owner);
         }
     }
-    few
+    of_asset
 }

@@ -68,7 +68,9 @@ pub(crate) async fn add_to(
         for &it in of_owner[queue[1].bytes()].iter().filter(|it| it.timestamp_us > since_us) {
             // It is due at once, whichever of the two clocks is ahead.
             let (due_us, event) = (now_us.min(it.timestamp_us), Value::encode(&Event::Payment(it.clone())));
-            deliveries.push(row![it.position().key(id), id, it.timestamp_us, due_us, event]);
+            let (mut key, asset) = (it.position().key(id), it.account().asset);
+            key.extend(asset.to_bytes().into_iter().filter(|_| !asset.is_founding()));
+            deliveries.push(row![key, id, it.timestamp_us, due_us, event]);
         }
     }
     transaction.run_each("UPDATE subscriptions SET has_gap = 1 WHERE id = $1", &gone).await?;

@@ -6,9 +6,10 @@
 use anyhow::Result;
 use tollgate_payment::PublicKey;
 
-use crate::posting::entry_head;
+use crate::account::ENTRY;
 use crate::settle::settled;
-use crate::sql::{Access, row};
+use crate::snapshot::accounts_of;
+use crate::sql::{Access, Transaction, row};
 use crate::{Database, HookId, Position, Posting, queues, rewind};
 
 const HOOKS_AT_ONCE: u32 = 2_000;
@@ -100,10 +101,7 @@ impl Database {
                 (refill[0].bytes(), refill[1].decode::<PublicKey>()?, refill[4].number());
             let after = Position { timestamp_us: refill[2].number(), prefix: refill[3].number() as u32 };
             let until_us = settled(&mut transaction, state.partition_of(&owner)).await?.min(last_us);
-            let [from, to] = [after, Position::end_of(until_us)].map(|it| it.key(&entry_head(&owner)));
-            let sql = "SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2 ORDER BY key LIMIT $3";
-            let rows = transaction.run(sql, row![from, to, ENTRIES_AT_ONCE]).await?;
-            let postings = rows.iter().map(|it| it[0].decode()).collect::<Result<Vec<Posting>>>()?;
+            let postings = next_postings(&mut transaction, owner, after, Position::end_of(until_us)).await?;
             if let Some(Position { timestamp_us, prefix }) = postings.last().map(Posting::position) {
                 queues::add_to(
                     &mut transaction,
@@ -122,4 +120,25 @@ impl Database {
         }
         transaction.commit().await.map(|()| has_moved)
     }
+}
+
+/// The owner's postings in every asset, in order, up to some position that is not after `until`.
+async fn next_postings(
+    transaction: &mut Transaction<'_>,
+    owner: PublicKey,
+    after: Position,
+    mut until: Position,
+) -> Result<Vec<Posting>> {
+    let mut postings = Vec::<Posting>::new();
+    for account in accounts_of(transaction, owner).await? {
+        let [from, to] = [after, until].map(|it| it.key(&account.head(ENTRY)));
+        let sql = "SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2 ORDER BY key LIMIT $3";
+        for row in transaction.run(sql, row![from, to, ENTRIES_AT_ONCE]).await? {
+            postings.push(row[0].decode()?);
+        }
+        postings.sort_by_key(Posting::position);
+        until = postings.get(ENTRIES_AT_ONCE as usize - 1).map_or(until, Posting::position);
+        postings.retain(|it| it.position() <= until);
+    }
+    Ok(postings)
 }

@@ -5,7 +5,7 @@ use tollgate_feed::FeedCursor;
 
 use crate::coins::CoinChanges;
 use crate::sql::{Access, Transaction, row};
-use crate::{Database, Posting, State, queues, reader_range};
+use crate::{Database, Posting, State, keys, queues, reader_range};
 
 const ENTRIES_AT_ONCE: u32 = 20_000;
 
@@ -58,7 +58,7 @@ pub(crate) async fn go_back(
 ) -> Result<()> {
     // An export's balances cannot be undone.
     if time_us < state.start_us || time_us == 0 {
-        transaction.script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked").await?;
+        transaction.script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked; DELETE FROM paid_keys").await?;
         (time_us, state.start_us) = (0, 0);
     }
     tracing::info!("the index goes back to timestamp {time_us}, in epoch {}", state.epoch);
@@ -77,10 +77,9 @@ async fn undo_after(transaction: &mut Transaction<'_>, time_us: u64) -> Result<(
             return Ok(());
         }
         let mut changes = CoinChanges::default();
-        for entry in &mut entries {
-            let posting: Posting = entry.remove(1).decode()?;
-            changes.note(posting.made(), posting.spent());
-        }
+        let postings = entries.iter_mut().map(|it| it.remove(1).decode()).collect::<Result<Vec<Posting>>>()?;
+        postings.iter().for_each(|it| changes.note(it.made(), it.spent()));
+        keys::remove(transaction, &postings).await?;
         changes.write(transaction).await?;
         transaction
             .run_on("DELETE FROM keyed_entries WHERE key IN (SELECT c1 FROM {given})", &entries)

@@ -14,9 +14,10 @@ CREATE TABLE inbox (
 );
 CREATE INDEX inbox_by_time ON inbox (part, earliest);
 
--- `key` is the owner, a 1 and the position. `label` is the owner, a 0, the reference and the position. An opening balance has
+-- An account is the owner, and then a 4 and the asset unless that is the founding one.
+-- `key` is the account, a 1 and the position. `label` is the account, a 0, the reference and the position. An opening balance has
 -- no posting. Each dialect adds the indexes of both, `keyed_entries` to find rows by them, and `coins`, whose `key` is the
--- owner, a 2, the amount and the coin's ID.
+-- account, a 2, the amount and the coin's ID.
 CREATE TABLE entries (
     key {bytes} NOT NULL, label {bytes}, time bigint NOT NULL, totals {bytes} NOT NULL, posting {bytes} {and a number}
 );

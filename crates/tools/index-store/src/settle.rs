@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use tollgate_payment::{Input, PublicKey};
+use tollgate_payment::Input;
 
+use crate::account::ENTRY;
 use crate::coins::CoinChanges;
 use crate::inbox::complete_until;
-use crate::posting::{entry_head, label_head};
 use crate::sql::{Access, Transaction, Value, row};
-use crate::{Database, Position, Posting, Totals};
+use crate::{Account, Database, Position, Posting, Totals, keys};
 
 pub(crate) const ENTRIES: &str = "entries (key, label, time, totals, posting)";
 const ROWS_AT_ONCE: u32 = 4_096;
@@ -34,8 +34,8 @@ impl Database {
             let is_due = |it: &Posting| settled < it.timestamp_us && it.timestamp_us <= until;
             postings.extend(row[0].decode::<Vec<Posting>>()?.into_iter().filter(is_due));
         }
-        postings.sort_by_cached_key(|it| (it.owner, it.position()));
-        postings.dedup_by_key(|it| (it.owner, it.position()));
+        postings.sort_by_cached_key(|it| (it.account(), it.position()));
+        postings.dedup_by_key(|it| (it.account(), it.position()));
         post(&mut transaction, &postings).await?;
         transaction
             .run("DELETE FROM inbox WHERE part = $1 AND earliest <= $2 AND latest <= $2", window())
@@ -71,27 +71,28 @@ async fn choose_time(
     Ok(complete)
 }
 
-/// The postings are sorted by owner, and then by position.
+/// The postings are sorted by account, and then by position.
 async fn post(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
     let mut changes = CoinChanges::default();
     postings.iter().for_each(|it| changes.note(it.spent(), it.made()));
     let unbacked = changes.write(transaction).await?;
-    let by_owner = || postings.chunk_by(|a, b| a.owner == b.owner);
-    let owners = Vec::from_iter(by_owner().map(|it| it[0].owner));
-    let before = totals_at(transaction, &owners, u64::MAX).await?;
+    let by_account = || postings.chunk_by(|a, b| a.account() == b.account());
+    let accounts = Vec::from_iter(by_account().map(|it| it[0].account()));
+    let before = totals_at(transaction, &accounts, u64::MAX).await?;
     let mut entries = Vec::with_capacity(postings.len());
-    for postings in by_owner() {
-        let mut totals = before.get(&postings[0].owner).copied().unwrap_or_default();
+    for postings in by_account() {
+        let mut totals = before.get(&postings[0].account()).copied().unwrap_or_default();
         for it in postings {
             add(&mut totals, it, &unbacked).context("an owner's coins and entries disagree")?;
             let label = match &it.reference[..] {
                 [] => Value::Null,
-                reference => it.position().key(&label_head(&it.owner, reference)).into(),
+                reference => it.position().key(&it.account().label_head(reference)).into(),
             };
-            let key = it.position().key(&entry_head(&it.owner));
+            let key = it.position().key(&it.account().head(ENTRY));
             entries.push(row![key, label, it.timestamp_us, Value::encode(&totals), Value::encode(it)]);
         }
     }
+    keys::add(transaction, postings).await?;
     transaction.insert(ENTRIES, &entries).await
 }
 
@@ -109,18 +110,18 @@ fn add(totals: &mut Totals, posting: &Posting, unbacked: &HashSet<Input>) -> Opt
     Some(())
 }
 
-/// Leaves out the owners that had no entry by then.
+/// Leaves out the accounts that had no entry by then.
 pub(crate) async fn totals_at(
     transaction: &mut Transaction<'_>,
-    owners: &[PublicKey],
+    accounts: &[Account],
     time_us: u64,
-) -> Result<HashMap<PublicKey, Totals>> {
+) -> Result<HashMap<Account, Totals>> {
     let sql =
         "SELECT c1, (SELECT totals FROM keyed_entries WHERE key > c1 AND key <= c2 ORDER BY key DESC LIMIT 1)
         FROM {given}";
     let ranges = Vec::from_iter(
-        owners.iter().map(entry_head).map(|it| row![&it[..], Position::end_of(time_us).key(&it)]),
+        accounts.iter().map(|it| it.head(ENTRY)).map(|it| row![&it[..], Position::end_of(time_us).key(&it)]),
     );
     let found = transaction.run_on(sql, &ranges).await?.into_iter().filter(|row| row[1] != Value::Null);
-    found.map(|row| Ok((PublicKey(row[0].bytes()[..32].try_into()?), row[1].decode()?))).collect()
+    found.map(|row| Ok((Account::of_key(row[0].bytes())?.0, row[1].decode()?))).collect()
 }

@@ -1,4 +1,4 @@
-//! Reading one owner's money. Each question is one range of an index, so its cost does not grow with the owner's history.
+//! Reading one account's money. Each question is one range of an index, so its cost does not grow with its history.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -6,25 +6,26 @@ use anyhow::{Context, Result};
 use tollgate_payment::{Input, PublicKey};
 
 use crate::database::partition_key;
-use crate::posting::{entry_head, label_head};
+use crate::account::{ENTRY, OTHER_ASSET};
 use crate::settle::{settled, totals_at};
 use crate::sql::{Access, Transaction, Value, row};
-use crate::{Database, Entry, Position, State, Totals, coins};
+use crate::{Account, Database, Entry, Position, State, Totals, coins};
 
 const ENTRIES_AT_ONCE: u32 = 1_000;
 /// An earlier list of coins is worked out from at most this many later changes.
 const MOST_CHANGES: usize = 100_000;
 
-/// An owner's entries and coins, as of one time. [Close](Self::close) it, so that its connection is used again.
+/// An account's entries and coins, as of one time. [Close](Self::close) it, so that its connection is used again.
 pub struct Snapshot<'a> {
-    transaction: Transaction<'a>,
-    owner: PublicKey,
+    pub(crate) transaction: Transaction<'a>,
+    /// It may be changed for another of the same partition.
+    pub account: Account,
     pub state: State,
     /// It has every payment up to this time, and none later.
     pub complete_until_us: u64,
 }
 
-/// An owner's totals at the time that was asked for, or at `complete_until_us` if that is earlier.
+/// An account's totals at the time that was asked for, or at `complete_until_us` if that is earlier.
 pub struct Standing {
     pub state: State,
     pub complete_until_us: u64,
@@ -42,19 +43,21 @@ pub struct Page {
 }
 
 impl Database {
-    pub async fn snapshot(&self, owner: PublicKey) -> Result<Snapshot<'_>> {
+    pub async fn snapshot(&self, account: impl Into<Account>) -> Result<Snapshot<'_>> {
+        let account = account.into();
         let (mut transaction, state) = self.begin(Access::Read).await?;
-        let complete_until_us = settled(&mut transaction, state.partition_of(&owner)).await?;
-        Ok(Snapshot { transaction, owner, state, complete_until_us })
+        let complete_until_us = settled(&mut transaction, state.partition_of(&account.owner)).await?;
+        Ok(Snapshot { transaction, account, state, complete_until_us })
     }
 
     /// What a snapshot's [totals](Snapshot::totals) would be, in one round trip and not five.
-    pub async fn standing(&self, owner: PublicKey, time_us: u64) -> Result<Standing> {
+    pub async fn standing(&self, account: impl Into<Account>, time_us: u64) -> Result<Standing> {
+        let account = account.into();
         let sql =
             "SELECT (SELECT totals FROM keyed_entries WHERE key > $1 AND key <= $2 ORDER BY key DESC LIMIT 1),
             (SELECT settled FROM partitions WHERE number = $3 % state.partitions), state.* FROM state";
-        let head = entry_head(&owner);
-        let given = row![&head[..], Position::end_of(time_us).key(&head), partition_key(&owner)];
+        let head = account.head(ENTRY);
+        let given = row![&head[..], Position::end_of(time_us).key(&head), partition_key(&account.owner)];
         let mut transaction = self.pool.begin(Access::Glance).await?;
         let row = transaction.run(sql, given).await?.pop().context("it has no state")?;
         transaction.commit().await?;
@@ -73,16 +76,23 @@ impl Database {
 impl Snapshot<'_> {
     /// After every payment at or below this time.
     pub async fn totals(&mut self, time_us: u64) -> Result<Totals> {
-        Ok(totals_at(&mut self.transaction, &[self.owner], time_us)
+        Ok(totals_at(&mut self.transaction, &[self.account], time_us)
             .await?
-            .remove(&self.owner)
+            .remove(&self.account)
             .unwrap_or_default())
+    }
+
+    /// The latest totals of each account that the owner has ever used, in the order of their assets.
+    pub async fn totals_by_asset(&mut self) -> Result<Vec<(Account, Totals)>> {
+        let accounts = accounts_of(&mut self.transaction, self.account.owner).await?;
+        let totals = totals_at(&mut self.transaction, &accounts, u64::MAX).await?;
+        Ok(accounts.into_iter().filter_map(|it| Some((it, *totals.get(&it)?))).collect())
     }
 
     pub async fn entries(&mut self, page: &Page) -> Result<Vec<Entry>> {
         let (column, head) = match &page.reference {
-            Some(reference) => ("label", label_head(&self.owner, reference)),
-            None => ("key", entry_head(&self.owner)),
+            Some(reference) => ("label", self.account.label_head(reference)),
+            None => ("key", self.account.head(ENTRY)),
         };
         let order = if page.is_newest_first { "DESC" } else { "ASC" };
         let sql = format!(
@@ -97,8 +107,8 @@ impl Snapshot<'_> {
 
     /// The unspent coins, largest first, that come after `last`.
     pub async fn coins(&mut self, last: Option<Input>, limit: u32) -> Result<Vec<Input>> {
-        let [head, end] = coins::bounds(&self.owner);
-        let below = last.map_or(end, |coin| coins::key(&Input { owner: self.owner, ..coin }).into());
+        let [head, end] = coins::bounds(self.account);
+        let below = last.map_or(end, |coin| coins::key(&coin));
         let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key DESC LIMIT $3";
         let rows = self.transaction.run(sql, row![head, below, limit]).await?;
         rows.iter().map(|row| coins::coin(row[0].bytes())).collect()
@@ -125,19 +135,19 @@ impl Snapshot<'_> {
             page.within.0 = latest.posting.position();
         }
         let is_to_come = |coin: &&Input| last.is_none_or(|last| coins::key(coin) < coins::key(&last));
-        let gone = spent.difference(&made).filter(is_to_come).map(|coin| row![&coins::key(coin)[..]]);
+        let gone = spent.difference(&made).filter(is_to_come).map(|coin| row![coins::key(coin)]);
         let sql = "SELECT c1 FROM {given} WHERE NOT EXISTS (SELECT 1 FROM unbacked WHERE key = c1)";
         let gone = Vec::from_iter(gone);
         let gone = self.transaction.run_on(sql, &gone).await?;
         let too_new = made.difference(&spent).filter(is_to_come).count() as u32;
         let present = self.coins(last, limit + too_new).await?;
-        let kept = present.iter().filter(|coin| !made.contains(coin)).map(|coin| coins::key(coin).to_vec());
+        let kept = present.iter().filter(|coin| !made.contains(coin)).map(coins::key);
         let keys = BTreeSet::from_iter(kept.chain(gone.iter().map(|row| row[0].bytes().to_vec())));
         keys.iter().rev().take(limit as usize).map(|key| coins::coin(key)).collect::<Result<_>>().map(Some)
     }
 
     pub async fn smallest_coin_of_at_least(&mut self, amount: u64) -> Result<Option<Input>> {
-        let [head, end] = coins::bounds(&self.owner);
+        let [head, end] = coins::bounds(self.account);
         let range = row![[&head[..], &amount.to_be_bytes()].concat(), end];
         let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key LIMIT 1";
         self.transaction.run(sql, range).await?.first().map(|row| coins::coin(row[0].bytes())).transpose()
@@ -146,4 +156,17 @@ impl Snapshot<'_> {
     pub async fn close(self) -> Result<()> {
         self.transaction.commit().await
     }
+}
+
+/// The founding asset's account, and each other that has an entry.
+pub(crate) async fn accounts_of(transaction: &mut Transaction<'_>, owner: PublicKey) -> Result<Vec<Account>> {
+    let mut accounts = vec![Account::from(owner)];
+    let [mut after, end] = [OTHER_ASSET, OTHER_ASSET + 1].map(|it| accounts[0].head(it));
+    let sql = "SELECT key FROM keyed_entries WHERE key > $1 AND key < $2 ORDER BY key LIMIT 1";
+    while let Some(row) = transaction.run(sql, row![after, &end[..]]).await?.pop() {
+        let (account, _) = Account::of_key(row[0].bytes())?;
+        after = account.head(u8::MAX);
+        accounts.push(account);
+    }
+    Ok(accounts)
 }

@@ -1,4 +1,7 @@
-//! Turning the webhooks of a database of format 2 into [records](crate::records). Each keeps its queue.
+//! Bringing a database of an earlier format to the present one.
+//!
+//! Format 3 turned webhooks into [records](crate::records), and each keeps its queue. Format 4 only adds the tables of
+//! transfers, since the founding asset's keys and postings are as they were.
 
 use anyhow::Result;
 
@@ -24,12 +27,17 @@ impl Database {
     /// It is one transaction, which takes as long as there are webhooks.
     pub async fn upgrade(&self) -> Result<()> {
         let mut look = self.pool.begin(Access::Read).await?;
-        let is_current = look.has_table("hook_log").await?;
+        let is_current = look.has_table("bodies").await?;
         look.commit().await?;
         if is_current {
             return Ok(());
         }
         let (mut transaction, state) = self.begin(Access::Exclusive).await?;
+        if transaction.has_table("bodies").await? {
+            return transaction.commit().await;
+        }
+        transaction.script(include_str!("transfers.sql")).await?;
+        transaction.run("UPDATE state SET format = $1", row![FORMAT]).await?;
         if transaction.has_table("hook_log").await? {
             return transaction.commit().await;
         }
@@ -46,7 +54,6 @@ impl Database {
             .transaction
             .script("DROP TABLE changes; DROP TABLE queues; DROP TABLE earlier_starts")
             .await?;
-        records.transaction.run("UPDATE state SET format = $1", row![FORMAT]).await?;
         records.transaction.commit().await
     }
 }

@@ -9,8 +9,8 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, request::Parts};
 use tollgate_admission::refusal_of_unknown;
 use tollgate_api::{ApiError, Denied, Scope, bearer_token};
-use tollgate_index_store::{Database, Layout, Snapshot, State};
-use tollgate_payment::{Address, PublicKey};
+use tollgate_index_store::{Account, Database, Layout, Snapshot, State};
+use tollgate_payment::{Address, Asset, PublicKey};
 use tollgate_process::Stopwatch;
 use tollgate_proto::v1::{Access, access::Level};
 
@@ -129,9 +129,13 @@ impl Caller {
         &self.api.index.databases[self.database_number()]
     }
 
-    /// Reads from one snapshot of the owner.
-    pub async fn snapshot(&self) -> Result<Snapshot<'_>, ApiError> {
-        let snapshot = self.database().snapshot(self.owner).await.map_err(database_failed)?;
+    pub fn account(&self, asset: Asset) -> Account {
+        Account { owner: self.owner, asset }
+    }
+
+    /// Reads from one snapshot of the owner's money in this asset.
+    pub async fn snapshot(&self, asset: Asset) -> Result<Snapshot<'_>, ApiError> {
+        let snapshot = self.database().snapshot(self.account(asset)).await.map_err(database_failed)?;
         self.check(&snapshot.state, snapshot.complete_until_us).map(|()| snapshot)
     }
 

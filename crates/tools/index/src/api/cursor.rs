@@ -11,8 +11,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use tollgate_api::ApiError;
-use tollgate_index_store::{Snapshot, Totals};
-use tollgate_payment::PublicKey;
+use tollgate_index_store::{Account, Snapshot, Totals};
 
 use super::database_failed;
 use super::waiting::WaitFor;
@@ -37,13 +36,13 @@ struct Cursor<T> {
 
 impl<T: BorshSerialize + BorshDeserialize + Copy> Pages<T> {
     pub fn of(
-        owner: PublicKey,
+        Account { owner, asset }: Account,
         question: impl BorshSerialize,
         cursor: Option<&str>,
     ) -> Result<Self, ApiError> {
         let question =
             Sha256::new_with_prefix(borsh::to_vec(&(owner, question)).expect("a vector takes any write"));
-        let first = Self { question, cursor: None };
+        let first = Self { question: question.chain_update(asset.to_string()), cursor: None };
         let why = "this is not a cursor of this request; send `next_cursor` with the same other parameters";
         let read = |text| first.read(text).ok_or_else(|| ApiError::bad_request(why).at_field("cursor"));
         Ok(Self { cursor: cursor.map(read).transpose()?, ..first })
@@ -117,9 +116,9 @@ mod tests {
 
     #[test]
     fn a_cursor_of_the_release_keeps_its_place_and_waits_for_the_present() {
-        let owner = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c".parse().unwrap();
+        let owner: tollgate_payment::PublicKey = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c".parse().unwrap();
         let question = ("payments", None::<Vec<u8>>, None::<u64>, u64::MAX, true);
-        let pages = Pages::<(u64, u32)>::of(owner, question, Some("AAAAALP0wAyfZAYAJJPzCPQh3tviLA")).unwrap();
+        let pages = Pages::<(u64, u32)>::of(owner.into(), question, Some("AAAAALP0wAyfZAYAJJPzCPQh3tviLA")).unwrap();
         assert_eq!(pages.place(), Some((0x6_649f_0cc0_f4b3, 0x08f3_9324)));
         assert!(matches!(pages.wait_for(None), Some(WaitFor::Now)));
     }

@@ -93,6 +93,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_index))
         .routes(routes!(money::get_balance))
+        .routes(routes!(money::get_balances))
         .routes(routes!(money::get_coins))
         .routes(routes!(money::get_payments))
         .routes(routes!(statement::get_statement))

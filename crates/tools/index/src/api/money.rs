@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_api::ApiError;
 use tollgate_export::show_time;
 use tollgate_index_store::{Page, Position, Snapshot, Standing};
-use tollgate_payment::{Address, Amount, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
+use tollgate_payment::{Address, Amount, Asset, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
@@ -20,6 +20,10 @@ use crate::now_us;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct BalanceQuery {
+    /// The asset's code, such as `EUR`. It is the founding asset unless given.
+    #[param(value_type = Option<String>)]
+    #[serde(default)]
+    asset: Asset,
     /// Count the payments up to and including this time: a date, an RFC 3339 time or Unix microseconds.
     #[param(value_type = Option<String>)]
     at: Option<Time>,
@@ -32,6 +36,10 @@ pub(super) struct BalanceQuery {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Balance {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     #[schema(value_type = String)]
     owner: Address,
     balance: Number,
@@ -52,18 +60,59 @@ pub(super) async fn get_balance(mut caller: Caller, Query(query): Query<BalanceQ
         return Err(ApiError::bad_request("that time has yet to come").at_field("at"));
     }
     caller.wait(query.wait_for, (0, at_us.unwrap_or(0)), query.timeout_s).await?;
-    let standing = caller.database().standing(caller.owner, at_us.unwrap_or(u64::MAX)).await;
+    let standing = caller.database().standing(caller.account(query.asset), at_us.unwrap_or(u64::MAX)).await;
     let Standing { state, complete_until_us, totals } = standing.map_err(database_failed)?;
     caller.check(&state, complete_until_us)?;
     let at_us = known(at_us.unwrap_or(complete_until_us), &state, "at")?;
     let (owner, complete) = (Address(caller.owner), Complete::new(state.epoch, complete_until_us));
     Ok(Json(Balance {
+        asset: query.asset,
         owner,
         balance: totals.balance.into(),
         coins: totals.coins,
         at: show_time(at_us),
         complete,
     }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BalancesQuery {
+    /// The ID of a payment that has been acked, or `now` for all of them.
+    #[param(value_type = Option<String>)]
+    wait_for: Option<WaitFor>,
+    /// How long to wait: 10 unless given, and at most 60.
+    timeout_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Balances {
+    /// In the order of their codes.
+    balances: Vec<Holding>,
+    #[serde(flatten)]
+    complete: Complete,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Holding {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
+    balance: Number,
+    coins: u64,
+}
+
+/// The balance in each asset that the owner has ever held
+#[utoipa::path(get, path = "/v1/owners/{address}/balances", tag = "money", params(("address" = String, Path), BalancesQuery),
+    responses((status = 200, body = Balances, description = "All are of one moment."), Failures))]
+pub(super) async fn get_balances(mut caller: Caller, Query(query): Query<BalancesQuery>) -> Reply<Balances> {
+    caller.wait(query.wait_for, (0, 0), query.timeout_s).await?;
+    let mut snapshot = caller.snapshot(Asset::FOUNDING).await?;
+    let (all, time_us) = (snapshot.totals_by_asset().await.map_err(database_failed)?, snapshot.complete_until_us);
+    let balances = all.iter().map(|(it, totals)| Holding { asset: it.asset, balance: totals.balance.into(), coins: totals.coins });
+    Ok(Json(Balances { balances: balances.collect(), complete: finish(snapshot, time_us).await? }))
 }
 
 /// Ends the reading of an answer about this time.
@@ -76,6 +125,10 @@ pub(super) async fn finish(snapshot: Snapshot<'_>, time_us: u64) -> Result<Compl
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct CoinsQuery {
+    /// The asset's code, such as `EUR`. It is the founding asset unless given.
+    #[param(value_type = Option<String>)]
+    #[serde(default)]
+    asset: Asset,
     /// Give few coins that add up to at least this, and no more than one payment can spend.
     #[param(value_type = Option<String>)]
     amount: Option<Amount>,
@@ -92,6 +145,10 @@ pub(super) struct CoinsQuery {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Coins {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     /// Largest first.
     coins: Vec<Coin>,
     /// Of these coins.
@@ -113,14 +170,14 @@ pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery
         return Err(ApiError::bad_request("coins for an amount have no pages").at_field("amount"));
     }
     let (limit, pages) =
-        (page_size(query.limit)?, Pages::of(caller.owner, "coins", query.cursor.as_deref())?);
+        (page_size(query.limit)?, Pages::of(caller.account(query.asset), "coins", query.cursor.as_deref())?);
     caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
-    let (mut snapshot, mut next_cursor) = (caller.snapshot().await?, None);
+    let (mut snapshot, mut next_cursor) = (caller.snapshot(query.asset).await?, None);
     let time_us = pages.time_in(&mut snapshot).await?;
     let coins = if let Some(amount) = query.amount {
         enough(&mut snapshot, amount.get()).await.map_err(database_failed)?
     } else {
-        let last = pages.place().map(|(coin, amount)| Input::new(coin, caller.owner, amount));
+        let last = pages.place().map(|(coin, amount)| Input::new(coin, caller.owner, amount).of(query.asset));
         let coins = snapshot.coins_at(time_us, last, limit + 1).await.map_err(database_failed)?;
         let mut coins = coins.ok_or_else(|| {
             let why = "too many of the owner's coins have changed since the first page; start again without a cursor";
@@ -132,6 +189,7 @@ pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery
     };
     let total: u128 = coins.iter().map(|it| u128::from(it.amount.get())).sum();
     Ok(Json(Coins {
+        asset: query.asset,
         coins: coins.into_iter().map(Coin::from).collect(),
         total: total.into(),
         is_enough: query.amount.map(|it| total >= it.get().into()),
@@ -170,6 +228,10 @@ pub(super) fn last_before_more<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> 
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PaymentsQuery {
+    /// The asset's code, such as `EUR`. It is the founding asset unless given.
+    #[param(value_type = Option<String>)]
+    #[serde(default)]
+    asset: Asset,
     /// Only payments with exactly this reference.
     reference: Option<String>,
     /// The same, for one that is not text.
@@ -199,6 +261,10 @@ pub(super) struct PaymentsQuery {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Payments {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     payments: Vec<Payment>,
     /// Null on the last page.
     next_cursor: Option<String>,
@@ -222,11 +288,11 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
     let (after_us, until_us) = period(query.from, query.to)?;
     let is_newest_first = query.order.unwrap_or_default() == Order::Newest;
     let question = ("payments", &reference, after_us, until_us, is_newest_first);
-    let pages = Pages::of(caller.owner, question, query.cursor.as_deref())?;
+    let pages = Pages::of(caller.account(query.asset), question, query.cursor.as_deref())?;
     let deadline = caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
     let (mut has_waited, mut has_every_ack) = (false, matches!(query.wait_for, Some(WaitFor::Now)));
     loop {
-        let mut snapshot = caller.snapshot().await?;
+        let mut snapshot = caller.snapshot(query.asset).await?;
         let (state, complete_us) = (snapshot.state, pages.time_in(&mut snapshot).await?);
         let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
         let last_us = known(until_us.min(complete_us), &state, "to")?;
@@ -259,6 +325,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
         let show = |entry| Payment::listed(entry, query.with_spent == Some(true));
         let payments = entries.iter().take(limit as usize).map(show).collect();
         return Ok(Json(Payments {
+        asset: query.asset,
             payments,
             next_cursor,
             last_loss_us: caller.last_loss_us.unwrap_or(caller.lost_until_us).into(),

@@ -3,7 +3,7 @@
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use tollgate_client::FoundPayment;
-use tollgate_payment::{Address, PaymentId};
+use tollgate_payment::{Address, Asset, PaymentId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::{Caller, cluster_failed};
@@ -14,6 +14,10 @@ use super::{Failures, Reply};
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PayerQuery {
+    /// The asset's code, such as `EUR`. It is the founding asset unless given.
+    #[param(value_type = Option<String>)]
+    #[serde(default)]
+    asset: Asset,
     /// The ID of an accepted payment to the owner.
     #[param(value_type = String)]
     payment: PaymentId,
@@ -31,9 +35,7 @@ pub(super) struct Payer {
     responses((status = 200, body = Payer, description = "If there is none, ask the customer for an address."), Failures))]
 pub(super) async fn get_payer(caller: Caller, Query(query): Query<PayerQuery>) -> Reply<Payer> {
     let payer = match caller.api.client.payment(query.payment).await.map_err(cluster_failed)? {
-        FoundPayment::Accepted { signed, .. }
-            if signed.payment().paid_to(caller.owner, tollgate_payment::Asset::FOUNDING) > 0 =>
-        {
+        FoundPayment::Accepted { signed, .. } if signed.payment().paid_to(caller.owner, query.asset) > 0 => {
             signed.sole_payer()
         }
         _ => None,

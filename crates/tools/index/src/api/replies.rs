@@ -3,7 +3,7 @@
 use serde::{Serialize, Serializer};
 use tollgate_export::show_time;
 use tollgate_index_store::{Entry, Posting};
-use tollgate_payment::{Address, CoinId, Input, PaymentId, PaymentKind};
+use tollgate_payment::{Address, Asset, CoinId, Input, PaymentId, PaymentKind};
 use utoipa::ToSchema;
 
 /// A whole number, written as a string so that JavaScript cannot round it.
@@ -60,9 +60,13 @@ impl From<Input> for Coin {
     }
 }
 
-/// What one payment means to one owner. At most one of `received` and `sent` is above zero.
+/// What one payment means to one owner, in one asset. At most one of `received` and `sent` is above zero.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Payment {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     #[schema(value_type = String)]
     id: PaymentId,
     /// `transfer`, `mint` or `redeem`.
@@ -76,6 +80,10 @@ pub(crate) struct Payment {
     sent: Number,
     /// Its own money that came back. It is zero unless the owner paid.
     change: Number,
+    /// Present if the owner also paid in another asset. Such a payment settles no invoice.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_exchange: bool,
     /// Null if it is not UTF-8.
     reference: Option<String>,
     reference_hex: String,
@@ -101,6 +109,8 @@ impl Payment {
 impl From<&Posting> for Payment {
     fn from(posting: &Posting) -> Self {
         Self {
+            asset: posting.account().asset,
+            is_exchange: posting.is_exchange(),
             id: posting.id,
             kind: posting.kind(),
             time: show_time(posting.timestamp_us),

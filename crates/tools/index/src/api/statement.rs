@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_api::{AnonymousConnection, ApiError};
 use tollgate_export::show_time;
 use tollgate_index_store::{Entry, Page, Position, Totals};
-use tollgate_payment::Address;
+use tollgate_payment::{Address, Asset};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
@@ -30,6 +30,10 @@ const CSV_HEADER: &str =
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StatementQuery {
+    /// The asset's code, such as `EUR`. It is the founding asset unless given.
+    #[param(value_type = Option<String>)]
+    #[serde(default)]
+    asset: Asset,
     /// The period begins at this time: a date, an RFC 3339 time or Unix microseconds.
     #[param(value_type = Option<String>)]
     from: Option<Time>,
@@ -50,6 +54,10 @@ pub(super) struct StatementQuery {
 /// `opening + received - sent + covered = closing`, for the whole period, on every page.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Statement {
+    /// Absent for the founding asset.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Asset::is_founding")]
+    asset: Asset,
     #[schema(value_type = String)]
     owner: Address,
     from: String,
@@ -90,6 +98,7 @@ pub(super) async fn get_statement(
     let Sheet { period_us, opening, closing, entries, next_cursor, complete } =
         query.read(&caller, limit).await?;
     Ok(Json(Statement {
+        asset: query.asset,
         owner: Address(caller.owner),
         from: show_time(period_us.0 + 1),
         to: show_time(period_us.1 + 1),
@@ -121,9 +130,10 @@ pub(super) async fn get_statement_csv(
     }
     query.wait(&mut caller).await?;
     let first = query.read(&caller, MAX_LIMIT).await?;
+    let name = if query.asset.is_founding() { "statement".into() } else { format!("statement-{}", query.asset) };
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".into()),
-        (CONTENT_DISPOSITION.as_str(), "attachment; filename=statement.csv".into()),
+        (CONTENT_DISPOSITION.as_str(), format!("attachment; filename={name}.csv")),
         ("tollgate-complete-until", first.complete.complete_until.clone()),
     ];
     let mut before = first.opening;
@@ -193,13 +203,13 @@ impl StatementQuery {
 
     /// A place is the end of the period, the last position, and the closing totals.
     fn pages(&self, caller: &Caller) -> Result<Pages<(u64, u64, u32, Totals)>, ApiError> {
-        Pages::of(caller.owner, ("statement", period(self.from, self.to)?), self.cursor.as_deref())
+        Pages::of(caller.account(self.asset), ("statement", period(self.from, self.to)?), self.cursor.as_deref())
     }
 
     async fn read(&self, caller: &Caller, limit: u32) -> Result<Sheet, ApiError> {
         let (after_us, until_us) = period(self.from, self.to)?;
         let pages = self.pages(caller)?;
-        let mut snapshot = caller.snapshot().await?;
+        let mut snapshot = caller.snapshot(self.asset).await?;
         let (state, complete_us) = (snapshot.state, pages.time_in(&mut snapshot).await?);
         let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
         let place = pages.place();

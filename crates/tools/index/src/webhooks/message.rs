@@ -17,7 +17,8 @@ use crate::now_us;
 #[derive(Serialize, ToSchema)]
 #[schema(as = WebhookEvent)]
 pub(crate) struct Body {
-    /// `payment.received`, `payment.sent` or `ledger.restored`.
+    /// `payment.received` or `payment.sent` in the founding asset, `asset.received` or `asset.sent` in another, or
+    /// `ledger.restored`.
     r#type: &'static str,
     /// The time of the payment, or of the cut.
     timestamp: String,
@@ -43,10 +44,16 @@ pub(super) fn sign(
     event: &Event,
 ) -> RequestBuilder {
     let (kind, time_us, payment, cut_us) = match event {
-        Event::Payment(it) if it.received() > 0 => {
-            ("payment.received", it.timestamp_us, Some(it.into()), None)
+        Event::Payment(it) => {
+            // A receiver that knows nothing of assets must not take one for another.
+            let kind = match (it.account().asset.is_founding(), it.received() > 0) {
+                (true, true) => "payment.received",
+                (true, false) => "payment.sent",
+                (false, true) => "asset.received",
+                (false, false) => "asset.sent",
+            };
+            (kind, it.timestamp_us, Some(it.into()), None)
         }
-        Event::Payment(it) => ("payment.sent", it.timestamp_us, Some(it.into()), None),
         Event::Restored { cut_us } => ("ledger.restored", *cut_us, None, Some((*cut_us).into())),
     };
     let data = Data { owner: Address(hook.owner), payment, cut_us };

@@ -1,0 +1,107 @@
+//! Each partition's log of the bodies that transfers have been given, and the reads that making a batch of them needs.
+//!
+//! The log may lose its end at any time. Whoever writes it notices that by asking the ledger, so nothing here is durable.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::Result;
+use tollgate_payment::{CoinId, Input, PublicKey};
+
+use crate::account::ENTRY;
+use crate::database::partition_key;
+use crate::settle::totals_at;
+use crate::sql::{Access, row};
+use crate::{Account, Database, Position, Posting, Snapshot, Totals, coins};
+
+/// Where a batch lies in its partition's log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Place {
+    pub epoch: u32,
+    /// Of its bodies.
+    pub expiry: u32,
+    /// Among the batches with that expiry, from zero.
+    pub number: u32,
+}
+
+impl Place {
+    pub fn key(self, partition: u32) -> Vec<u8> {
+        [partition, self.epoch, self.expiry, self.number].map(u32::to_be_bytes).concat()
+    }
+
+    fn of_key(key: &[u8]) -> Result<Self> {
+        let ([_, epoch, expiry, number], []) = key.as_chunks() else { anyhow::bail!("a batch has no place") };
+        let [epoch, expiry, number] = [*epoch, *expiry, *number].map(u32::from_be_bytes);
+        Ok(Self { epoch, expiry, number })
+    }
+}
+
+impl Database {
+    pub fn partition_of(&self, owner: &PublicKey) -> u32 {
+        partition_key(owner) % self.partitions()
+    }
+
+    /// Returns false if the place is taken. It drops the batches before `first_needed`.
+    pub async fn log_batch(&self, partition: u32, place: Place, batch: Vec<u8>, first_needed: Place) -> Result<bool> {
+        let mut transaction = self.pool.begin(Access::Write).await?;
+        let sql = "INSERT INTO bodies VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING key";
+        let is_added = !transaction.run(sql, row![place.key(partition), batch]).await?.is_empty();
+        if is_added && place.number == 0 {
+            let range = row![Place::default().key(partition), first_needed.key(partition)];
+            transaction.run("DELETE FROM bodies WHERE key >= $1 AND key < $2", range).await?;
+        }
+        transaction.commit().await.map(|()| is_added)
+    }
+}
+
+/// All the accounts must be of the snapshot's partition.
+impl Snapshot<'_> {
+    /// The partition's batches, from this place on.
+    pub async fn batches_from(&mut self, place: Place) -> Result<Vec<(Place, Vec<u8>)>> {
+        let partition = self.state.partition_of(&self.account.owner);
+        let sql = "SELECT key, batch FROM bodies WHERE key >= $1 AND key < $2 ORDER BY key";
+        let rows = self.transaction.run(sql, row![place.key(partition), Place::default().key(partition + 1)]).await?;
+        rows.iter().map(|it| Ok((Place::of_key(it[0].bytes())?, it[1].bytes().into()))).collect()
+    }
+
+    /// The coins that each account has spent after its time.
+    pub async fn spent_since(&mut self, accounts: &[(Account, u64)]) -> Result<HashSet<CoinId>> {
+        let ranges = Vec::from_iter(accounts.iter().map(|(account, time_us)| {
+            let [from, to] = [*time_us, u64::MAX].map(|it| Position::end_of(it).key(&account.head(ENTRY)));
+            row![from, to]
+        }));
+        let (sql, mut spent) = ("SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2", HashSet::new());
+        for row in self.transaction.run_each(sql, &ranges).await? {
+            spent.extend(row[0].decode::<Posting>()?.spent().map(|it| it.coin));
+        }
+        Ok(spent)
+    }
+
+    /// So many of each account's largest coins, or of its smallest, beginning with the most extreme.
+    pub async fn coins_of(&mut self, counts: &[(Account, u32)], are_largest: bool) -> Result<HashMap<Account, Vec<Input>>> {
+        let ranges = Vec::from_iter(counts.iter().map(|&(account, count)| {
+            let [head, end] = coins::bounds(account);
+            row![head, end, count]
+        }));
+        let order = if are_largest { "DESC" } else { "ASC" };
+        let sql = format!("SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key {order} LIMIT $3");
+        let mut found = HashMap::<_, Vec<_>>::new();
+        for row in self.transaction.run_each(&sql, &ranges).await? {
+            let coin = coins::coin(row[0].bytes())?;
+            found.entry(Account::of(&coin)).or_default().push(coin);
+        }
+        Ok(found)
+    }
+
+    /// Leaves out the accounts that were never used.
+    pub async fn totals_of(&mut self, accounts: &[Account]) -> Result<HashMap<Account, Totals>> {
+        totals_at(&mut self.transaction, accounts, u64::MAX).await
+    }
+
+    /// How much an account has sent in payments with this reference.
+    pub async fn sent_with(&mut self, account: Account, reference: &[u8]) -> Result<u64> {
+        let [from, to] = [0, u64::MAX].map(|it| Position::end_of(it).key(&account.label_head(reference)));
+        let sql = "SELECT posting FROM keyed_entries WHERE label > $1 AND label <= $2";
+        let rows = self.transaction.run(sql, row![from, to]).await?;
+        rows.iter().try_fold(0u64, |sum, row| Ok(sum.saturating_add(row[0].decode::<Posting>()?.sent())))
+    }
+}
