@@ -120,6 +120,7 @@ impl dyn Service {
         let grant = self.grant(token_sha256);
         let is_for_every_owner =
             visible.is_empty() && grant.as_ref().is_ok_and(|(_, owners)| owners.is_empty());
+        let may_pay = Some(grant.as_ref().is_ok_and(|(scopes, _)| scopes.allows(Scope::Pay)));
         let level = match grant {
             Ok((scopes, _)) if !scopes.allows(Scope::Feed) => Level::ScopeMissing,
             Ok((_, owners)) if owners.contains(&owner) => Level::Owner,
@@ -136,6 +137,8 @@ impl dyn Service {
             holds_for_ms,
             is_for_every_owner,
             epoch: self.epoch(),
+            may_pay,
+            opened_us: self.opened_us(),
             last_loss_us: self.last_loss_us(),
             last_lost_expiry: self.last_lost_expiry().0,
             covered_until: self.covered_until().map(|it| it.0),

@@ -34,6 +34,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// The ledger's time when a restore began this epoch. `None` if the node cannot say yet.
+    fn opened_us(&self) -> Option<u64> {
+        None
+    }
+
     /// No payment that a restore has lost had a later timestamp. `None` if the node cannot say yet.
     fn last_loss_us(&self) -> Option<u64> {
         None

@@ -74,6 +74,10 @@ impl Service for PublicService {
         self.feed.epoch
     }
 
+    fn opened_us(&self) -> Option<u64> {
+        Some(self.archiver.epochs()?.iter().filter_map(|it| Some(it.opening.as_ref()?.time)).max().unwrap_or(0))
+    }
+
     fn last_loss_us(&self) -> Option<u64> {
         Some(crate::losses::last_loss_us(self.archiver.epochs()?.iter().filter_map(|it| it.opening.as_ref())))
     }

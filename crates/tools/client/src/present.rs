@@ -21,6 +21,10 @@ impl Present {
         })
     }
 
+    pub fn shards(&self) -> usize {
+        self.0.len()
+    }
+
     /// The lowest watermark of any shard.
     pub fn earliest(&self) -> u64 {
         self.0.iter().map(|(_, it)| it.timestamp_us).min().unwrap_or_default()

@@ -1,4 +1,4 @@
-//! `tollgate index`: a reader of the feed that keeps every owner's money, serves it over HTTP, and sends webhooks.
+//! `tollgate index`: a reader of the feed that keeps every owner's money, serves it over HTTP, makes the bodies of transfers, and sends webhooks.
 //!
 //! Its state is in the databases, whose rules are in `tollgate-index-store`. They cache the feed and a log of webhooks. So any
 //! number of processes may run, and any may be killed. `docs/balances.md` describes the API, and how to run it.
@@ -8,6 +8,7 @@ mod opening;
 mod present;
 mod reader;
 mod settings;
+mod transfers;
 mod webhooks;
 
 use std::sync::Arc;

@@ -2,11 +2,12 @@
 //!
 //! An answer is complete only up to the lowest watermark, and an idle shard moves its own every 5 s unless it is asked.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Client, Error};
+use tollgate_client::{Client, Error, Present};
 use tollgate_payment::Expiry;
 
 use crate::now_us;
@@ -24,11 +25,21 @@ pub(crate) struct Clock {
     last: Mutex<Option<(Instant, Moment)>>,
     /// The second that every shard should pass.
     wanted: watch::Sender<u64>,
+    shards: AtomicU32,
 }
 
 impl Clock {
     pub fn new(client: Client) -> Self {
-        Self { client, last: Mutex::default(), wanted: watch::Sender::new(0) }
+        Self { client, last: Mutex::default(), wanted: watch::Sender::new(0), shards: AtomicU32::new(1) }
+    }
+
+    /// How many the ledger had when it was last asked.
+    pub fn shards(&self) -> u32 {
+        self.shards.load(Relaxed)
+    }
+
+    async fn ask(&self) -> Result<Present, Error> {
+        self.client.present().await.inspect(|it| self.shards.store(it.shards() as u32, Relaxed))
     }
 
     /// No payment that was acked before the call is later. It asks every shard, so calls at the same time share that.
@@ -38,7 +49,7 @@ impl Clock {
         if let Some((_, moment)) = last.filter(|(asked, _)| *asked >= called) {
             return Ok(moment);
         }
-        Ok(last.insert((Instant::now(), self.client.present().await?.latest())).1)
+        Ok(last.insert((Instant::now(), self.ask().await?.latest())).1)
     }
 
     pub fn hurry_past(&self, timestamp_us: u64) {
@@ -58,7 +69,7 @@ impl Clock {
             sleep(Duration::from_micros(end_us.saturating_sub(now_us()).min(SECOND_US))).await;
             for _ in 0..MOST_TRIES {
                 sleep(TRY_EVERY).await;
-                let Some(present) = self.client.present().await.ok().filter(|it| it.earliest() < end_us)
+                let Some(present) = self.ask().await.ok().filter(|it| it.earliest() < end_us)
                 else {
                     break;
                 };

@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path};
-use axum::http::{StatusCode, request::Parts};
+use axum::http::{HeaderMap, StatusCode, request::Parts};
 use tollgate_admission::refusal_of_unknown;
-use tollgate_api::{ApiError, Denied, Scope, bearer_token};
+use tollgate_api::{ApiError, Denied, Scope, Service, bearer_token};
 use tollgate_index_store::{Account, Database, Layout, Snapshot, State};
 use tollgate_payment::{Address, Asset, PublicKey};
 use tollgate_process::Stopwatch;
@@ -48,11 +48,38 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let path = path.map_err(|it| bad_address(it.to_string()))?;
         let Address(owner) =
             Address::parse_or_key(&path["address"]).map_err(|it| bad_address(it.to_string()))?;
-        let token = bearer_token(&parts.headers);
+        let mut caller = Self::unjudged(api, &parts.headers, owner)?;
+        let access = caller.judge().await?;
+        caller.last_loss_us = access.last_loss_us;
+        (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
+        caller.lost_until_us = end_us(access.last_lost_expiry);
+        caller.covered_until_us = covered_until_us(&access);
+        Ok(caller)
+    }
+}
+
+pub(super) fn covered_until_us(access: &Access) -> u64 {
+    end_us(access.covered_until.unwrap_or(access.last_lost_expiry))
+}
+
+/// The end of a second. Zero stands for none.
+pub(super) fn end_us(second: u32) -> u64 {
+    if second == 0 { 0 } else { (u64::from(second) + 1) * 1_000_000 }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.api.tokens.end_request(self.token_sha256);
+    }
+}
+
+impl Caller {
+    fn unjudged(api: &Arc<Api>, headers: &HeaderMap, owner: PublicKey) -> Result<Self, ApiError> {
+        let token = bearer_token(headers);
         let token_sha256 = tokens::hash(token);
         let if_unknown = refusal_of_unknown(token.unwrap_or_default(), || true);
         let under_way = api.tokens.begin_request(token_sha256);
-        let mut caller = Self {
+        let caller = Self {
             api: api.clone(),
             owner,
             token_sha256,
@@ -69,55 +96,56 @@ impl FromRequestParts<Arc<Api>> for Caller {
                 ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", why).retry_after(RETRY_AFTER)
             );
         }
-        let access = caller.judge().await?;
-        caller.last_loss_us = access.last_loss_us;
-        (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
-        caller.lost_until_us = end_us(access.last_lost_expiry);
-        caller.covered_until_us = covered_until_us(&access);
         Ok(caller)
     }
-}
 
-fn covered_until_us(access: &Access) -> u64 {
-    end_us(access.covered_until.unwrap_or(access.last_lost_expiry))
-}
-
-/// The end of a second. Zero stands for none.
-fn end_us(second: u32) -> u64 {
-    if second == 0 { 0 } else { (u64::from(second) + 1) * 1_000_000 }
-}
-
-impl Drop for Caller {
-    fn drop(&mut self) {
-        self.api.tokens.end_request(self.token_sha256);
+    /// For a request that names its owners in its body, which is read only for a valid token. [Judge](Self::judge_payer) each.
+    pub async fn of_any_owner(api: &Arc<Api>, headers: &HeaderMap) -> Result<Self, ApiError> {
+        let caller = Self::unjudged(api, headers, PublicKey([0; 32]))?;
+        if api.tokens.authenticate(bearer_token(headers)).is_err() {
+            caller.judge_for(caller.owner).await?;
+        }
+        Ok(caller)
     }
-}
 
-impl Caller {
     /// Judges the token, as must be done again after any wait.
     pub async fn judge(&self) -> Result<Access, ApiError> {
-        let access = self.access().await.map_err(cluster_failed)?;
+        self.judge_for(self.owner).await?.ok_or_else(|| Denied::OtherOwner.into())
+    }
+
+    /// A transfer holds the owner's coins for a while, so a token that only reads may make none.
+    pub async fn judge_payer(&self, owner: PublicKey) -> Result<Option<Access>, ApiError> {
+        match self.judge_for(owner).await? {
+            Some(Access { may_pay: Some(false), .. }) => Err(Denied::ScopeMissing(Scope::Pay).into()),
+            Some(Access { may_pay: None, .. }) => Err(unavailable("cluster_unavailable", "transfers need an upgraded cluster")),
+            access => Ok(access),
+        }
+    }
+
+    /// `None` if the token is valid, but for other owners.
+    async fn judge_for(&self, owner: PublicKey) -> Result<Option<Access>, ApiError> {
+        let access = self.access(owner).await.map_err(cluster_failed)?;
         let is_valid = matches!(access.level(), Level::Owner | Level::Reader | Level::OtherOwner);
         self.api.tokens.note(self.token_sha256, is_valid);
         let denied = match access.level() {
-            Level::Owner | Level::Reader => return Ok(access),
+            Level::Owner | Level::Reader => return Ok(Some(access)),
+            Level::OtherOwner => return Ok(None),
             Level::Unknown => self.if_unknown,
             Level::Missing => Denied::Missing,
             Level::Expired => Denied::Expired,
             Level::Revoked => Denied::Revoked,
             Level::ScopeMissing => Denied::ScopeMissing(Scope::Feed),
-            Level::OtherOwner => Denied::OtherOwner,
         };
         Err(denied.into())
     }
 
-    async fn access(&self) -> Result<Access, tollgate_client::Error> {
+    async fn access(&self, owner: PublicKey) -> Result<Access, tollgate_client::Error> {
         let (Api { grants, client, .. }, now) = (&*self.api, Stopwatch::start());
-        if let Some(access) = grants.get(self.token_sha256, self.owner, Stopwatch::elapsed) {
+        if let Some(access) = grants.get(self.token_sha256, owner, Stopwatch::elapsed) {
             return Ok(access);
         }
-        let access = client.lasting_access(self.token_sha256, self.owner).await?;
-        grants.note(self.token_sha256, self.owner, now, access);
+        let access = client.lasting_access(self.token_sha256, owner).await?;
+        grants.note(self.token_sha256, owner, now, access);
         Ok(access)
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod replies;
 mod request;
 mod statement;
 mod tokens;
+mod transfers;
 mod waiting;
 
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub(crate) use self::listener::Listener;
 use self::replies::Complete;
 use self::tokens::Tokens;
 use self::waiting::{MAX_TIMEOUT_S, Progress};
+use crate::transfers::Lanes;
 use crate::{ASK_WITHIN, Index};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
@@ -49,13 +51,14 @@ struct Api {
     progress: Vec<Progress>,
     tokens: Arc<Tokens>,
     grants: Grants,
+    lanes: Lanes,
 }
 
 type Reply<T> = Result<Json<T>, ApiError>;
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Tollgate index", description = "Each owner's balance, coins, payments, statements and webhooks."),
+    info(title = "Tollgate index", description = "Each owner's balance, coins, payments, statements, webhooks and transfers."),
     components(schemas(crate::webhooks::Body, request::Order)),
     // A cluster on loopback may ask for no credential.
     security(("token" = []), ()),
@@ -99,9 +102,11 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(statement::get_statement))
         .routes(routes!(statement::get_statement_csv))
         .routes(routes!(payer::get_payer))
+        .routes(routes!(transfers::make_transfers))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))
         .routes(routes!(hooks::remove_webhook))
         .with_state(Arc::new(Api {
+            lanes: Lanes::start(index.clone(), &client),
             index,
             client,
             progress,
