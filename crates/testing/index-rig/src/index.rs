@@ -185,6 +185,12 @@ impl IndexApi {
         .await
     }
 
+    /// The result of a request with this one transfer.
+    pub async fn transfer(&self, transfer: &Value) -> Result<Value> {
+        let request = self.request(Method::POST, "/v1/transfers").json(&json!({ "transfers": [transfer] }));
+        Ok(Self::success(request).await?["results"][0].take())
+    }
+
     pub async fn status(&self) -> Result<Value> {
         Self::success(self.request(Method::GET, "/v1/index")).await
     }

@@ -1,9 +1,9 @@
 //! Webhooks outlast an upgrade of the tables, a crash of the database, a dump and a restore.
 
-use tollgate_client::feed::Accepted;
+use tollgate_client::feed::{Accepted, FeedCursor};
 use tollgate_index_rig::{Disk, Postgres};
 use tollgate_index_store::{
-    Database, Event, Hook, Layout, LogPage, Posting, Reach, Record, Rewind, Round, Start,
+    Database, Event, Hook, Layout, LogPage, Posting, Reach, Record, Rewind, Round, Start, reader_range,
 };
 use tollgate_payment::{Amount, Draft, Expiry, LedgerId, Output, PublicKey};
 
@@ -102,7 +102,13 @@ async fn databases_of_deabbc1e_keep_secrets_queues_removals_and_revisions_and_gi
         assert!(round.health.failures_us.is_some());
         let [delivery] = &round.deliveries[..] else { panic!("one delivery") };
         assert!(matches!(&delivery.event, Event::Payment(it) if it.received() == 20));
-        assert_eq!(database.standing(round.hook.owner, u64::MAX).await.unwrap().totals.balance, 21);
+        let mut snapshot = database.snapshot(round.hook.owner).await.unwrap();
+        let [(account, totals)] = snapshot.totals_by_asset().await.unwrap()[..] else { panic!("one asset") };
+        assert!(account.asset.is_founding() && totals.balance == 21);
+        let coins = snapshot.coins(None, 9).await.unwrap();
+        assert!(coins.iter().map(|it| (it.amount.get(), it.asset)).eq([(20, account.asset), (1, account.asset)]));
+        assert!(snapshot.batches_from(Default::default()).await.unwrap().is_empty());
+        snapshot.close().await.unwrap();
 
         let records = Vec::from_iter(database.unpublished(8).await.unwrap().into_iter().map(|it| it.0));
         assert_eq!((records.len(), records.iter().filter(|it| it.is_removal).count()), (2, 1));
@@ -283,5 +289,33 @@ async fn a_start_holds_only_in_its_own_epoch_whenever_the_database_learns_of_the
         let told =
             Vec::from_iter(rounds(&database, false).await.into_iter().filter(is_told).map(|it| it.hook.id));
         assert_eq!(told, [[0; 16]]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exchange_is_one_delivery_for_each_asset_also_to_a_hook_that_comes_late() {
+    for (is_postgres, is_late) in [(false, false), (false, true), (true, true)] {
+        let (disk, other) = (Disk::empty(is_postgres).await.unwrap(), Disk::empty(false).await.unwrap());
+        let (database, owner) = (empty(&disk.location()).await, hook(0).owner);
+        let record = match is_late {
+            true => change(&empty(&other.location()).await, Some(4), 1).await,
+            false => change(&database, Some(4), 1).await,
+        };
+        let coin = |owner, asset: &str| Output::new(owner, Amount::new(5).unwrap()).of(asset.parse().unwrap());
+        let (bank, parent) = (PublicKey([3; 32]), tollgate_payment::PaymentId([9; 32]));
+        let inputs = vec![coin(owner, "EUR").at(parent.coin(0)), coin(bank, "USD").at(parent.coin(1))];
+        let exchange = Draft::repeatable_transfer(inputs, vec![coin(bank, "EUR"), coin(owner, "USD")]).seal().unwrap();
+        let accepted = Accepted { id: exchange.id(), serial: 0, timestamp: 9, signed: exchange.submission().clone() };
+        let (from, to) = (database.cursor(0).await.unwrap(), FeedCursor::new(reader_range(0, 1), 10));
+        database.append(0, (&from, &to), Posting::all_of(&accepted), 0).await.unwrap();
+        database.settle(database.partition_of(&owner)).await.unwrap();
+        read_from_log(&database, vec![record]).await;
+        let [round] = &rounds(&database, false).await[..] else { panic!("one hook") };
+        let mut told = Vec::from_iter(round.deliveries.iter().map(|it| match &it.event {
+            Event::Payment(it) => (it.account().asset.to_string(), it.sent(), it.received(), it.counterparties.clone()),
+            Event::Restored { .. } => panic!("nothing was restored"),
+        }));
+        told.sort();
+        assert_eq!(told, [("EUR".into(), 5, 0, vec![bank]), ("USD".into(), 0, 5, vec![bank])]);
     }
 }

@@ -11,14 +11,15 @@ use tokio::time::timeout;
 use tollgate_client::feed::{Accepted, FeedCursor};
 use tollgate_index_rig::Postgres;
 use tollgate_index_store::{
-    Appended, Database, Event, Layout, Misfit, Page, Position, Posting, Rewind, Totals, complete_time,
+    Account, Appended, Database, Event, Layout, Misfit, Page, Position, Posting, Rewind, Totals, complete_time,
     reader_range,
 };
 use tollgate_payment::{
-    Amount, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
+    Amount, Asset, Sums, TransferKey, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
 };
 
 const OWNERS: u8 = 10;
+const KEYS: u8 = 12;
 const READERS: u32 = 3;
 /// So that a row of the inbox spans several payments.
 const TICK_US: u64 = 40_000;
@@ -26,6 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 fn output(owner: u8, amount: u64) -> Output {
     Output::new(PublicKey([owner + 2; 32]), Amount::new(amount).unwrap())
+}
+
+fn any_asset(random: &mut Xoshiro256PlusPlus) -> Asset {
+    ["", "", "EUR", "EUROS"][random.random_range(0..4)].parse().unwrap()
 }
 
 fn accept(draft: Draft, timestamp: u64) -> Accepted {
@@ -56,40 +61,47 @@ impl Model {
         coins
     }
 
-    /// Some payments spend a coin that no payment made, as after a cover.
+    /// Some payments spend a coin that no payment made, as after a cover. Many exchange assets.
     fn grow(&mut self, random: &mut Xoshiro256PlusPlus) {
         let mut inputs = self.coins(u64::MAX);
         inputs.shuffle(random);
         inputs.truncate(random.random_range(0..3));
-        let Output { owner, amount, .. } = output(random.random_range(0..OWNERS), 9);
-        inputs.extend(
-            random.random_bool(0.1).then(|| Input::new(PaymentId(random.random()).coin(0), owner, amount)),
-        );
-        let sum = inputs.iter().map(|it| it.amount.get()).sum::<u64>();
-        let parts = if sum == 0 { [50, 70] } else { [sum / 3, sum - sum / 3] };
-        let outputs = parts
-            .into_iter()
-            .filter(|it| *it > 0)
-            .map(|it| output(random.random_range(0..OWNERS), it))
-            .collect();
-        let draft = if sum == 0 {
+        let unbacked = output(random.random_range(0..OWNERS), 9).of(any_asset(random));
+        inputs.extend(random.random_bool(0.1).then(|| unbacked.at(PaymentId(random.random()).coin(0))));
+        let sums = Sums::from_iter(inputs.iter().map(Input::money));
+        let parts = match inputs.is_empty() {
+            true => vec![(any_asset(random), [50, 70])],
+            false => sums.iter().map(|(asset, sum)| (asset, [sum / 3, sum - sum / 3])).collect(),
+        };
+        let parts = parts.into_iter().flat_map(|(asset, parts)| parts.map(|it| (asset, it as u64))).filter(|it| it.1 > 0);
+        let outputs = parts.map(|(asset, it)| output(random.random_range(0..OWNERS), it).of(asset)).collect();
+        let draft = if inputs.is_empty() {
             Draft::mint(random.random(), outputs)
         } else {
             Draft::repeatable_transfer(inputs, outputs)
         };
-        let reference = vec![1; random.random_range(0..3)];
-        self.0.push(accept(Draft { reference, ..draft }, self.now() + TICK_US));
+        let (reference, key) = (vec![1; random.random_range(0..3)], TransferKey::new([random.random_range(0..KEYS); 16]));
+        self.0.push(accept(Draft { reference, key, ..draft }, self.now() + TICK_US));
     }
 
-    async fn check(&self, database: &Database, owner: PublicKey, earlier: f64) {
-        let mut snapshot = database.snapshot(owner).await.unwrap();
+    async fn check(&self, database: &Database, account: Account, earlier: f64) {
+        let (mut snapshot, owner) = (database.snapshot(account).await.unwrap(), account.owner);
         let (time, own) =
-            (snapshot.complete_until_us, |time| self.coins(time).into_iter().filter(|it| it.owner == owner));
+            (snapshot.complete_until_us, |time| self.coins(time).into_iter().filter(|it| Account::of(it) == account));
+        let payments = self.0.iter().filter(|it| it.timestamp <= time).map(|it| Payment::of_valid_bytes(it.signed.clone()));
+        let keys = Vec::from_iter((1..KEYS).map(|it| (owner, TransferKey::new([it; 16]).unwrap())));
+        let paid = snapshot.paid(&keys).await.unwrap();
+        for key in &keys {
+            let first = payments.clone().find(|it| it.inputs().next().map(|it| it.owner).zip(it.key()) == Some(*key));
+            assert_eq!(paid.get(key).map(|it| it.id), first.map(|it| it.id()));
+        }
+        let held = snapshot.totals_by_asset().await.unwrap().into_iter().map(|(it, totals)| (it.asset, totals.balance));
+        assert_eq!(Sums::from_iter(held), self.coins(time).iter().filter(|it| it.owner == owner).map(Input::money).collect());
         let ids = |coins: Vec<Input>| BTreeSet::from_iter(coins.iter().map(|it| it.coin));
         assert_eq!(ids(snapshot.coins(None, 1000).await.unwrap()), ids(own(time).collect()));
         for time in [time, (time as f64 * earlier) as u64] {
             let totals @ Totals { balance, coins, .. } = snapshot.totals(time).await.unwrap();
-            let standing = database.standing(owner, time).await.unwrap();
+            let standing = database.standing(account, time).await.unwrap();
             assert_eq!((standing.totals, standing.complete_until_us), (totals, snapshot.complete_until_us));
             assert_eq!(
                 (balance as u64, coins),
@@ -101,10 +113,10 @@ impl Model {
             .entries(&Page { within, reference: None, is_newest_first: false, limit: 1000 })
             .await
             .unwrap();
-        let own = self.0.iter().filter(|it| {
-            it.timestamp <= time && tollgate_payment::owners_in(&it.signed).any(|it| it == owner)
-        });
-        assert!(entries.iter().map(|it| it.posting.id).eq(own.map(|it| it.id)));
+        let own = payments.filter(|it| it.inputs().chain(it.coins()).any(|it| Account::of(&it) == account));
+        let is_exchange = |it: &Payment| it.inputs().any(|it| it.owner == owner && it.asset != account.asset);
+        let found = entries.iter().map(|it| (it.posting.id, it.posting.is_exchange()));
+        assert!(found.eq(own.map(|it| (it.id(), is_exchange(&it)))));
         let page = Page { within, reference: Some(vec![1]), is_newest_first: true, limit: 1000 };
         let labelled = snapshot.entries(&page).await.unwrap();
         assert!(labelled.iter().eq(entries.iter().rev().filter(|it| it.posting.reference == [1])));
@@ -136,7 +148,8 @@ async fn agrees_with_the_model(location: &str, seed: u64) {
             epoch += 1;
             database.rewind(Rewind::Epoch { epoch, cut_us: model.now() }).await.unwrap();
         }
-        model.check(&database, output(random.random_range(0..OWNERS), 1).owner, random.random()).await;
+        let account = Account { owner: output(random.random_range(0..OWNERS), 1).owner, asset: any_asset(&mut random) };
+        model.check(&database, account, random.random()).await;
     }
     assert!(
         database.progress().await.unwrap().1 > model.now() / 2,

@@ -9,6 +9,7 @@ mod moments;
 mod money;
 mod outages;
 mod running;
+pub mod transfers;
 mod webhooks;
 
 use reqwest::Method;

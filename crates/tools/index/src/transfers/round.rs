@@ -50,7 +50,7 @@ pub(super) async fn decide(
         } else if let Some(&(body, fate)) = open.get(key) {
             let verdict = if fate == Fate::Accepted { Verdict::Paid(body.id()) } else { Verdict::Repeat(body.clone()) };
             if_alike(Terms::of(body), sent(body), verdict)
-        } else if start_us > 0 && (reached.1 < start_us + KEYS_LAST_US || order.refund.is_some_and(|it| it.sale_us <= start_us)) {
+        } else if start_us > 0 && order.refund.map_or(reached.1 < start_us + KEYS_LAST_US, |it| it.sale_us <= start_us) {
             Verdict::BeforeStart
         } else if let Err(why) = expiry {
             Verdict::Wait(why)
