@@ -167,6 +167,7 @@
 - [A node's threads](threads.md)
 - [One timetable for a large, busy grid](timetable.md)
 - [Making a slow payment explain itself](traces.md)
+- [Transfers that pay once](transfers.md)
 - [Two starts of one node](twins.md)
 - [Raising the format with no command](unattended-raise.md)
 - [The upgrade from 657d967a, and one format number](upgrade.md)

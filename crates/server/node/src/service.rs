@@ -75,7 +75,14 @@ impl Service for PublicService {
     }
 
     fn opened_us(&self) -> Option<u64> {
-        Some(self.archiver.epochs()?.iter().filter_map(|it| Some(it.opening.as_ref()?.time)).max().unwrap_or(0))
+        Some(
+            self.archiver
+                .epochs()?
+                .iter()
+                .filter_map(|it| Some(it.opening.as_ref()?.time))
+                .max()
+                .unwrap_or(0),
+        )
     }
 
     fn last_loss_us(&self) -> Option<u64> {

@@ -106,7 +106,9 @@ async fn databases_of_deabbc1e_keep_secrets_queues_removals_and_revisions_and_gi
         let [(account, totals)] = snapshot.totals_by_asset().await.unwrap()[..] else { panic!("one asset") };
         assert!(account.asset.is_founding() && totals.balance == 21);
         let coins = snapshot.coins(None, 9).await.unwrap();
-        assert!(coins.iter().map(|it| (it.amount.get(), it.asset)).eq([(20, account.asset), (1, account.asset)]));
+        assert!(
+            coins.iter().map(|it| (it.amount.get(), it.asset)).eq([(20, account.asset), (1, account.asset)])
+        );
         assert!(snapshot.batches_from(Default::default()).await.unwrap().is_empty());
         snapshot.close().await.unwrap();
 
@@ -301,18 +303,23 @@ async fn an_exchange_is_one_delivery_for_each_asset_also_to_a_hook_that_comes_la
             true => change(&empty(&other.location()).await, Some(4), 1).await,
             false => change(&database, Some(4), 1).await,
         };
-        let coin = |owner, asset: &str| Output::new(owner, Amount::new(5).unwrap()).of(asset.parse().unwrap());
+        let coin =
+            |owner, asset: &str| Output::new(owner, Amount::new(5).unwrap()).of(asset.parse().unwrap());
         let (bank, parent) = (PublicKey([3; 32]), tollgate_payment::PaymentId([9; 32]));
         let inputs = vec![coin(owner, "EUR").at(parent.coin(0)), coin(bank, "USD").at(parent.coin(1))];
-        let exchange = Draft::repeatable_transfer(inputs, vec![coin(bank, "EUR"), coin(owner, "USD")]).seal().unwrap();
-        let accepted = Accepted { id: exchange.id(), serial: 0, timestamp: 9, signed: exchange.submission().clone() };
+        let exchange =
+            Draft::repeatable_transfer(inputs, vec![coin(bank, "EUR"), coin(owner, "USD")]).seal().unwrap();
+        let accepted =
+            Accepted { id: exchange.id(), serial: 0, timestamp: 9, signed: exchange.submission().clone() };
         let (from, to) = (database.cursor(0).await.unwrap(), FeedCursor::new(reader_range(0, 1), 10));
         database.append(0, (&from, &to), Posting::all_of(&accepted), 0).await.unwrap();
         database.settle(database.partition_of(&owner)).await.unwrap();
         read_from_log(&database, vec![record]).await;
         let [round] = &rounds(&database, false).await[..] else { panic!("one hook") };
         let mut told = Vec::from_iter(round.deliveries.iter().map(|it| match &it.event {
-            Event::Payment(it) => (it.account().asset.to_string(), it.sent(), it.received(), it.counterparties.clone()),
+            Event::Payment(it) => {
+                (it.account().asset.to_string(), it.sent(), it.received(), it.counterparties.clone())
+            }
             Event::Restored { .. } => panic!("nothing was restored"),
         }));
         told.sort();

@@ -11,11 +11,12 @@ use tokio::time::timeout;
 use tollgate_client::feed::{Accepted, FeedCursor};
 use tollgate_index_rig::Postgres;
 use tollgate_index_store::{
-    Account, Appended, Database, Event, Layout, Misfit, Page, Position, Posting, Rewind, Totals, complete_time,
-    reader_range,
+    Account, Appended, Database, Event, Layout, Misfit, Page, Position, Posting, Rewind, Totals,
+    complete_time, reader_range,
 };
 use tollgate_payment::{
-    Amount, Asset, Sums, TransferKey, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
+    Amount, Asset, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey, Sums,
+    TransferKey,
 };
 
 const OWNERS: u8 = 10;
@@ -73,30 +74,48 @@ impl Model {
             true => vec![(any_asset(random), [50, 70])],
             false => sums.iter().map(|(asset, sum)| (asset, [sum / 3, sum - sum / 3])).collect(),
         };
-        let parts = parts.into_iter().flat_map(|(asset, parts)| parts.map(|it| (asset, it as u64))).filter(|it| it.1 > 0);
+        let parts = parts
+            .into_iter()
+            .flat_map(|(asset, parts)| parts.map(|it| (asset, it as u64)))
+            .filter(|it| it.1 > 0);
         let outputs = parts.map(|(asset, it)| output(random.random_range(0..OWNERS), it).of(asset)).collect();
         let draft = if inputs.is_empty() {
             Draft::mint(random.random(), outputs)
         } else {
             Draft::repeatable_transfer(inputs, outputs)
         };
-        let (reference, key) = (vec![1; random.random_range(0..3)], TransferKey::new([random.random_range(0..KEYS); 16]));
+        let (reference, key) =
+            (vec![1; random.random_range(0..3)], TransferKey::new([random.random_range(0..KEYS); 16]));
         self.0.push(accept(Draft { reference, key, ..draft }, self.now() + TICK_US));
     }
 
     async fn check(&self, database: &Database, account: Account, earlier: f64) {
         let (mut snapshot, owner) = (database.snapshot(account).await.unwrap(), account.owner);
-        let (time, own) =
-            (snapshot.complete_until_us, |time| self.coins(time).into_iter().filter(|it| Account::of(it) == account));
-        let payments = self.0.iter().filter(|it| it.timestamp <= time).map(|it| Payment::of_valid_bytes(it.signed.clone()));
+        let (time, own) = (snapshot.complete_until_us, |time| {
+            self.coins(time).into_iter().filter(|it| Account::of(it) == account)
+        });
+        let payments = self
+            .0
+            .iter()
+            .filter(|it| it.timestamp <= time)
+            .map(|it| Payment::of_valid_bytes(it.signed.clone()));
         let keys = Vec::from_iter((1..KEYS).map(|it| (owner, TransferKey::new([it; 16]).unwrap())));
         let paid = snapshot.paid(&keys).await.unwrap();
         for key in &keys {
-            let first = payments.clone().find(|it| it.inputs().next().map(|it| it.owner).zip(it.key()) == Some(*key));
+            let first =
+                payments.clone().find(|it| it.inputs().next().map(|it| it.owner).zip(it.key()) == Some(*key));
             assert_eq!(paid.get(key).map(|it| it.id), first.map(|it| it.id()));
         }
-        let held = snapshot.totals_by_asset().await.unwrap().into_iter().map(|(it, totals)| (it.asset, totals.balance));
-        assert_eq!(Sums::from_iter(held), self.coins(time).iter().filter(|it| it.owner == owner).map(Input::money).collect());
+        let held = snapshot
+            .totals_by_asset()
+            .await
+            .unwrap()
+            .into_iter()
+            .map(|(it, totals)| (it.asset, totals.balance));
+        assert_eq!(
+            Sums::from_iter(held),
+            self.coins(time).iter().filter(|it| it.owner == owner).map(Input::money).collect()
+        );
         let ids = |coins: Vec<Input>| BTreeSet::from_iter(coins.iter().map(|it| it.coin));
         assert_eq!(ids(snapshot.coins(None, 1000).await.unwrap()), ids(own(time).collect()));
         for time in [time, (time as f64 * earlier) as u64] {
@@ -148,7 +167,8 @@ async fn agrees_with_the_model(location: &str, seed: u64) {
             epoch += 1;
             database.rewind(Rewind::Epoch { epoch, cut_us: model.now() }).await.unwrap();
         }
-        let account = Account { owner: output(random.random_range(0..OWNERS), 1).owner, asset: any_asset(&mut random) };
+        let account =
+            Account { owner: output(random.random_range(0..OWNERS), 1).owner, asset: any_asset(&mut random) };
         model.check(&database, account, random.random()).await;
     }
     assert!(

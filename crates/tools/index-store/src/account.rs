@@ -50,7 +50,9 @@ impl Account {
         let split = || {
             let (owner, rest) = key.split_first_chunk()?;
             let (asset, rest) = match rest.strip_prefix(&[OTHER_ASSET]) {
-                Some(rest) => rest.split_first_chunk().and_then(|(it, rest)| Some((Asset::from_bytes(*it)?, rest)))?,
+                Some(rest) => {
+                    rest.split_first_chunk().and_then(|(it, rest)| Some((Asset::from_bytes(*it)?, rest)))?
+                }
                 None => (Asset::FOUNDING, rest),
             };
             Some((Self { owner: PublicKey(*owner), asset }, rest.get(1..)?))

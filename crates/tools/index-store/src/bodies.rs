@@ -10,7 +10,7 @@ use tollgate_payment::{CoinId, Input, PublicKey};
 use crate::account::ENTRY;
 use crate::database::partition_key;
 use crate::settle::totals_at;
-use crate::sql::{Access, row};
+use crate::sql::{Access, Value, row};
 use crate::{Account, Database, Position, Posting, Snapshot, Totals, coins};
 
 /// Where a batch lies in its partition's log.
@@ -40,12 +40,26 @@ impl Database {
         partition_key(owner) % self.partitions()
     }
 
-    /// Returns false if the place is taken. It drops the batches before `first_needed`.
-    pub async fn log_batch(&self, partition: u32, place: Place, batch: Vec<u8>, first_needed: Place) -> Result<bool> {
+    /// Each batch is named by its place and its hash. Returns false if the place is taken, or the log lacks the batch `before`.
+    /// It drops those whose expiry is below `first_live`.
+    pub async fn log_batch(
+        &self,
+        partition: u32,
+        before: Option<(Place, [u8; 32])>,
+        (place, hash): (Place, [u8; 32]),
+        batch: Vec<u8>,
+        first_live: u32,
+    ) -> Result<bool> {
         let mut transaction = self.pool.begin(Access::Write).await?;
-        let sql = "INSERT INTO bodies VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING key";
-        let is_added = !transaction.run(sql, row![place.key(partition), batch]).await?.is_empty();
+        let sql = "INSERT INTO bodies SELECT $1, $2, $3 WHERE $4 IS NULL OR EXISTS (SELECT 1 FROM bodies WHERE key = $4 AND hash = $5)
+            ON CONFLICT DO NOTHING RETURNING key";
+        let before =
+            before.map_or(vec![Value::Null; 2], |(place, hash)| row![place.key(partition), &hash[..]]);
+        let mut given = row![place.key(partition), &hash[..], batch];
+        given.extend(before);
+        let is_added = !transaction.run(sql, given).await?.is_empty();
         if is_added && place.number == 0 {
+            let first_needed = Place { expiry: first_live, ..place };
             let range = row![Place::default().key(partition), first_needed.key(partition)];
             transaction.run("DELETE FROM bodies WHERE key >= $1 AND key < $2", range).await?;
         }
@@ -59,7 +73,10 @@ impl Snapshot<'_> {
     pub async fn batches_from(&mut self, place: Place) -> Result<Vec<(Place, Vec<u8>)>> {
         let partition = self.state.partition_of(&self.account.owner);
         let sql = "SELECT key, batch FROM bodies WHERE key >= $1 AND key < $2 ORDER BY key";
-        let rows = self.transaction.run(sql, row![place.key(partition), Place::default().key(partition + 1)]).await?;
+        let rows = self
+            .transaction
+            .run(sql, row![place.key(partition), Place::default().key(partition + 1)])
+            .await?;
         rows.iter().map(|it| Ok((Place::of_key(it[0].bytes())?, it[1].bytes().into()))).collect()
     }
 
@@ -69,7 +86,8 @@ impl Snapshot<'_> {
             let [from, to] = [*time_us, u64::MAX].map(|it| Position::end_of(it).key(&account.head(ENTRY)));
             row![from, to]
         }));
-        let (sql, mut spent) = ("SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2", HashSet::new());
+        let (sql, mut spent) =
+            ("SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2", HashSet::new());
         for row in self.transaction.run_each(sql, &ranges).await? {
             spent.extend(row[0].decode::<Posting>()?.spent().map(|it| it.coin));
         }
@@ -77,7 +95,11 @@ impl Snapshot<'_> {
     }
 
     /// So many of each account's largest coins, or of its smallest, beginning with the most extreme.
-    pub async fn coins_of(&mut self, counts: &[(Account, u32)], are_largest: bool) -> Result<HashMap<Account, Vec<Input>>> {
+    pub async fn coins_of(
+        &mut self,
+        counts: &[(Account, u32)],
+        are_largest: bool,
+    ) -> Result<HashMap<Account, Vec<Input>>> {
         let ranges = Vec::from_iter(counts.iter().map(|&(account, count)| {
             let [head, end] = coins::bounds(account);
             row![head, end, count]

@@ -37,7 +37,11 @@ impl Terms {
 
     pub fn of(payment: &Payment) -> Self {
         let payer = payment.inputs().next().map(|it| it.owner);
-        Self::new(payment.nonce(), payment.reference(), payment.outputs().filter(|it| Some(it.owner) != payer))
+        Self::new(
+            payment.nonce(),
+            payment.reference(),
+            payment.outputs().filter(|it| Some(it.owner) != payer),
+        )
     }
 
     pub fn to_bytes(self) -> [u8; 16] {
@@ -73,7 +77,8 @@ impl Snapshot<'_> {
             row![number, Position::end_of(u64::MAX).key(&head), head]
         }));
         let sql = "SELECT c1, (SELECT paid FROM paid_keys WHERE key > c3 AND key <= c2 ORDER BY key LIMIT 1) FROM {given}";
-        let found = self.transaction.run_on(sql, &ranges).await?.into_iter().filter(|it| it[1] != Value::Null);
+        let found =
+            self.transaction.run_on(sql, &ranges).await?.into_iter().filter(|it| it[1] != Value::Null);
         found.map(|row| Ok((keys[row[0].number() as usize], row[1].decode()?))).collect()
     }
 }

@@ -71,22 +71,27 @@ impl Posting {
         let (keyed, payers, payees) = (payers.first().copied(), first_few(payers), first_few(payees));
         accounts.sort_unstable();
         accounts.dedup();
-        let mut postings = Vec::from_iter(accounts.iter().map(|&account| Self {
-            owner: account.owner,
-            id: accepted.id,
-            timestamp_us: accepted.timestamp,
-            class: Class {
-                kind: payment.kind() as u8,
-                more: More {
-                    asset: account.asset,
-                    is_exchange: false,
-                    key: payment.key().filter(|_| keyed == Some(account)).map(|it| (it.to_bytes(), Terms::of(&payment))),
+        let mut postings = Vec::from_iter(accounts.iter().map(|&account| {
+            Self {
+                owner: account.owner,
+                id: accepted.id,
+                timestamp_us: accepted.timestamp,
+                class: Class {
+                    kind: payment.kind() as u8,
+                    more: More {
+                        asset: account.asset,
+                        is_exchange: false,
+                        key: payment
+                            .key()
+                            .filter(|_| keyed == Some(account))
+                            .map(|it| (it.to_bytes(), Terms::of(&payment))),
+                    },
                 },
-            },
-            reference: payment.reference().into(),
-            inputs: Vec::new(),
-            outputs: Vec::new(),
-            counterparties: Vec::new(),
+                reference: payment.reference().into(),
+                inputs: Vec::new(),
+                outputs: Vec::new(),
+                counterparties: Vec::new(),
+            }
         }));
         let of = |coin: &Input| accounts.binary_search(&Account::of(coin)).expect("every account is listed");
         payment.inputs().for_each(|it| postings[of(&it)].inputs.push((it.coin, it.amount)));
@@ -97,7 +102,8 @@ impl Posting {
                 posting.class.more.is_exchange = assets_paid > usize::from(!posting.inputs.is_empty());
                 let others = if posting.received() > 0 { &payers } else { &payees };
                 let others = others.get(&posting.account().asset).into_iter().flatten().copied();
-                posting.counterparties = others.filter(|it| *it != posting.owner).take(MAX_COUNTERPARTIES).collect();
+                posting.counterparties =
+                    others.filter(|it| *it != posting.owner).take(MAX_COUNTERPARTIES).collect();
             }
         }
         postings
@@ -127,12 +133,16 @@ impl Posting {
 
     /// The owner's coins that the payment spent.
     pub fn spent(&self) -> impl Iterator<Item = Input> {
-        self.inputs.iter().map(|&(coin, amount)| Input::new(coin, self.owner, amount).of(self.class.more.asset))
+        self.inputs
+            .iter()
+            .map(|&(coin, amount)| Input::new(coin, self.owner, amount).of(self.class.more.asset))
     }
 
     /// The owner's coins that the payment made.
     pub fn made(&self) -> impl Iterator<Item = Input> {
-        self.outputs.iter().map(|&(index, amount)| Input::new(self.id.coin(index), self.owner, amount).of(self.class.more.asset))
+        self.outputs.iter().map(|&(index, amount)| {
+            Input::new(self.id.coin(index), self.owner, amount).of(self.class.more.asset)
+        })
     }
 
     /// The owner's own money that came back.

@@ -12,6 +12,7 @@ use crate::sql::{Row, Transaction, Value, row};
 use crate::{Position, Posting};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a payment")]
 pub enum Event {
     Payment(Posting),
     /// Payments beyond the cut may be lost.

@@ -58,7 +58,9 @@ pub(crate) async fn go_back(
 ) -> Result<()> {
     // An export's balances cannot be undone.
     if time_us < state.start_us || time_us == 0 {
-        transaction.script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked; DELETE FROM paid_keys").await?;
+        transaction
+            .script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked; DELETE FROM paid_keys")
+            .await?;
         (time_us, state.start_us) = (0, 0);
     }
     tracing::info!("the index goes back to timestamp {time_us}, in epoch {}", state.epoch);
@@ -77,7 +79,8 @@ async fn undo_after(transaction: &mut Transaction<'_>, time_us: u64) -> Result<(
             return Ok(());
         }
         let mut changes = CoinChanges::default();
-        let postings = entries.iter_mut().map(|it| it.remove(1).decode()).collect::<Result<Vec<Posting>>>()?;
+        let postings =
+            entries.iter_mut().map(|it| it.remove(1).decode()).collect::<Result<Vec<Posting>>>()?;
         postings.iter().for_each(|it| changes.note(it.made(), it.spent()));
         keys::remove(transaction, &postings).await?;
         changes.write(transaction).await?;

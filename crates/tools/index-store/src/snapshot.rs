@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::{Context, Result};
 use tollgate_payment::{Input, PublicKey};
 
-use crate::database::partition_key;
 use crate::account::{ENTRY, OTHER_ASSET};
+use crate::database::partition_key;
 use crate::settle::{settled, totals_at};
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Account, Database, Entry, Position, State, Totals, coins};

@@ -69,8 +69,7 @@ impl Clock {
             sleep(Duration::from_micros(end_us.saturating_sub(now_us()).min(SECOND_US))).await;
             for _ in 0..MOST_TRIES {
                 sleep(TRY_EVERY).await;
-                let Some(present) = self.ask().await.ok().filter(|it| it.earliest() < end_us)
-                else {
+                let Some(present) = self.ask().await.ok().filter(|it| it.earliest() < end_us) else {
                     break;
                 };
                 present.hurry_past(&self.client, Expiry(second as u32)).await;

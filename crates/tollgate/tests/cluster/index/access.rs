@@ -36,12 +36,16 @@ async fn a_token_sees_only_its_own_owners_and_a_revoked_one_nothing() {
         {
             for method in methods.as_object().unwrap().keys() {
                 let path = path.replace("{address}", &owner.to_string()).replace("{id}", "0");
-                let transfer = json!({ "from": Address(owner), "key": "k", "refund": { "payment": "07".repeat(32) } });
-                let body = if path == "/v1/transfers" { json!({ "transfers": [transfer] }) } else { json!({}) };
+                let transfer =
+                    json!({ "from": Address(owner), "key": "k", "refund": { "payment": "07".repeat(32) } });
+                let body =
+                    if path == "/v1/transfers" { json!({ "transfers": [transfer] }) } else { json!({}) };
                 let request = api.request(method.to_uppercase().parse().unwrap(), &path).json(&body);
                 let answer = match IndexApi::answer(request).await.unwrap() {
                     // Each transfer of a request has its own owner, and so its own refusal.
-                    (200, it) if it["results"][0]["state"] == "refused" => (403, it["results"][0]["error"].clone()),
+                    (200, it) if it["results"][0]["state"] == "refused" => {
+                        (403, it["results"][0]["error"].clone())
+                    }
                     answer => answer,
                 };
                 assert_eq!(describe(answer), expected, "{method} {path}");

@@ -8,7 +8,9 @@ use tollgate_payment::{Address, Payment};
 use super::*;
 
 pub fn transfer(from: &SecretKey, key: &str, payees: &[(PublicKey, u64)]) -> Value {
-    let to = payees.iter().map(|(payee, amount)| json!({ "address": Address(*payee), "amount": amount.to_string() }));
+    let to = payees
+        .iter()
+        .map(|(payee, amount)| json!({ "address": Address(*payee), "amount": amount.to_string() }));
     json!({ "from": Address(from.public()), "key": key, "to": Vec::from_iter(to) })
 }
 
@@ -27,7 +29,9 @@ pub async fn result_of(api: &IndexApi, transfer: &Value) -> Value {
 
 pub fn bodies_in(result: &Value) -> Vec<Payment> {
     let bodies = result["bodies"].as_array().unwrap_or_else(|| panic!("{result}")).iter();
-    bodies.map(|it| Payment::from_body(hex::decode(it["body"].as_str().unwrap()).unwrap().into()).unwrap()).collect()
+    bodies
+        .map(|it| Payment::from_body(hex::decode(it["body"].as_str().unwrap()).unwrap().into()).unwrap())
+        .collect()
 }
 
 /// Returns whether it is accepted.
@@ -50,7 +54,11 @@ pub async fn finish(cluster: &TestCluster, api: &IndexApi, owner: &SecretKey, tr
 /// `paid`, or the code of the refusal and its field.
 fn outcome(result: &Value) -> String {
     let words = [&result["error"]["code"], &result["error"]["field"]].map(Value::as_str);
-    if result["state"] == "paid" { "paid".into() } else { Vec::from_iter(words.into_iter().flatten()).join(" ") }
+    if result["state"] == "paid" {
+        "paid".into()
+    } else {
+        Vec::from_iter(words.into_iter().flatten()).join(" ")
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -63,7 +71,9 @@ async fn a_key_has_one_body_and_pays_once_at_any_process_of_either_database() {
         let second = index_on(&cluster, port + 1, &[disk.location()], &["--api-only"]);
         mint(&cluster, &owner, &[100], b"").await;
         let rent = transfer(&owner, "rent", &[(payee, 30)]);
-        let rivals = join_all([&first, &second, &first, &second].map(|it| finish(&cluster, &it.api, &owner, &rent))).await;
+        let rivals =
+            join_all([&first, &second, &first, &second].map(|it| finish(&cluster, &it.api, &owner, &rent)))
+                .await;
         assert!(rivals.iter().all(|it| *it == rivals[0] && outcome(it) == "paid"), "{rivals:?}");
         for (transfer, expected) in [
             (transfer(&owner, "rent", &[(payee, 31)]), "key_reused key"),
@@ -76,7 +86,11 @@ async fn a_key_has_one_body_and_pays_once_at_any_process_of_either_database() {
             (transfer(&owner, "nobody", &[]), "bad_request to"),
             (transfer(&owner, "much", &[(payee, u64::MAX), (payee, 2)]), "bad_request to"),
         ] {
-            assert_eq!(outcome(&finish(&cluster, &second.api, &owner, &transfer).await), expected, "{transfer}");
+            assert_eq!(
+                outcome(&finish(&cluster, &second.api, &owner, &transfer).await),
+                expected,
+                "{transfer}"
+            );
         }
         assert_eq!((balance(&first, payee).await, balance(&first, owner.public()).await), (100, 0));
     }
@@ -88,7 +102,8 @@ async fn a_body_that_its_database_has_lost_pays_once_however_late_it_is_sent() {
     mint(&cluster, &owner, &[10, 10, 10, 10, 10], b"").await;
     let [early, late] = ["early", "late"].map(|key| transfer(&owner, key, &[(payee, 10)]));
     let lost = index_on(&cluster, 0, &sqlite(&cluster, "lost"), &[]);
-    let stalled = [result_of(&lost.api, &early).await, result_of(&lost.api, &late).await].map(|it| bodies_in(&it).remove(0));
+    let stalled = [result_of(&lost.api, &early).await, result_of(&lost.api, &late).await]
+        .map(|it| bodies_in(&it).remove(0));
     drop(lost);
     // A body that knew nothing of those would choose this coin, and so conflict with neither.
     let index = index_on(&cluster, 1, &sqlite(&cluster, "new"), &[]);
@@ -127,7 +142,9 @@ async fn refunds_at_once_never_exceed_their_sale() {
         outcome(&finish(&cluster, &index.api, &shop, &refund).await)
     };
     let sale = &sale["payments"][0];
-    let parts = join_all((0..12).map(|it| refund(format!("part {it}"), json!({ "payment": sale, "amount": "15" })))).await;
+    let parts =
+        join_all((0..12).map(|it| refund(format!("part {it}"), json!({ "payment": sale, "amount": "15" }))))
+            .await;
     let count = |wanted: &str| parts.iter().filter(|it| *it == wanted).count();
     assert_eq!((count("paid"), count("refund_exceeds_sale")), (6, 6));
     assert_eq!(balance(&index, alice.public()).await, 90);
@@ -156,7 +173,10 @@ async fn a_payout_from_small_coins_is_resumed_and_takes_no_other_list() {
     let too_much = transfer(&owner, "salaries", &[&payees[..], &[(two[0], 1)]].concat());
     assert_eq!(outcome(&finish(&cluster, &index.api, &owner, &too_much).await), "insufficient_funds");
     while balance(&index, two[0]).await == 0 {
-        join_all(bodies_in(&result_of(&index.api, &payout).await).iter().map(|it| submit(&cluster, &owner, it))).await;
+        join_all(
+            bodies_in(&result_of(&index.api, &payout).await).iter().map(|it| submit(&cluster, &owner, it)),
+        )
+        .await;
     }
     assert_eq!(balance(&index, two[0]).await, 2_000, "only the first part is paid");
     payees.swap(3_001, 4_000);
@@ -175,14 +195,21 @@ async fn only_a_token_that_may_pay_for_the_owner_holds_its_coins() {
     let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
     let (index, shop) = (index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]), new_key());
     let credential = |arguments: &str| {
-        let output = cluster.local.command().args(["credential", "issue"]).args(arguments.split(' ')).output().unwrap();
+        let output = cluster
+            .local
+            .command()
+            .args(["credential", "issue"])
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
         index.api.with_token(Some(String::from_utf8(output.stdout).unwrap().trim()))
     };
     mint(&cluster, &shop, &[10], b"").await;
     let (address, payee) = (Address(shop.public()), new_key().public());
     let [own, other] = [&shop, &cluster.alice].map(|it| transfer(it, "key", &[(payee, 5)]));
     for reader in ["auditor --scope feed".into(), format!("books --scope feed --owner {address}")] {
-        let request = credential(&reader).request(Method::POST, "/v1/transfers").json(&json!({ "transfers": [own] }));
+        let request =
+            credential(&reader).request(Method::POST, "/v1/transfers").json(&json!({ "transfers": [own] }));
         assert_eq!(describe(IndexApi::answer(request).await.unwrap()), "403 scope_missing");
     }
     let till = credential(&format!("till --scope pay,feed --owner {address}"));

@@ -117,7 +117,9 @@ impl Caller {
     pub async fn judge_payer(&self, owner: PublicKey) -> Result<Option<Access>, ApiError> {
         match self.judge_for(owner).await? {
             Some(Access { may_pay: Some(false), .. }) => Err(Denied::ScopeMissing(Scope::Pay).into()),
-            Some(Access { may_pay: None, .. }) => Err(unavailable("cluster_unavailable", "transfers need an upgraded cluster")),
+            Some(Access { may_pay: None, .. }) => {
+                Err(unavailable("cluster_unavailable", "transfers need an upgraded cluster"))
+            }
             access => Ok(access),
         }
     }

@@ -116,9 +116,11 @@ mod tests {
 
     #[test]
     fn a_cursor_of_the_release_keeps_its_place_and_waits_for_the_present() {
-        let owner: tollgate_payment::PublicKey = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c".parse().unwrap();
+        let owner: tollgate_payment::PublicKey =
+            "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c".parse().unwrap();
         let question = ("payments", None::<Vec<u8>>, None::<u64>, u64::MAX, true);
-        let pages = Pages::<(u64, u32)>::of(owner.into(), question, Some("AAAAALP0wAyfZAYAJJPzCPQh3tviLA")).unwrap();
+        let pages =
+            Pages::<(u64, u32)>::of(owner.into(), question, Some("AAAAALP0wAyfZAYAJJPzCPQh3tviLA")).unwrap();
         assert_eq!(pages.place(), Some((0x6_649f_0cc0_f4b3, 0x08f3_9324)));
         assert!(matches!(pages.wait_for(None), Some(WaitFor::Now)));
     }

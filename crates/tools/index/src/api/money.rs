@@ -110,8 +110,13 @@ struct Holding {
 pub(super) async fn get_balances(mut caller: Caller, Query(query): Query<BalancesQuery>) -> Reply<Balances> {
     caller.wait(query.wait_for, (0, 0), query.timeout_s).await?;
     let mut snapshot = caller.snapshot(Asset::FOUNDING).await?;
-    let (all, time_us) = (snapshot.totals_by_asset().await.map_err(database_failed)?, snapshot.complete_until_us);
-    let balances = all.iter().map(|(it, totals)| Holding { asset: it.asset, balance: totals.balance.into(), coins: totals.coins });
+    let (all, time_us) =
+        (snapshot.totals_by_asset().await.map_err(database_failed)?, snapshot.complete_until_us);
+    let balances = all.iter().map(|(it, totals)| Holding {
+        asset: it.asset,
+        balance: totals.balance.into(),
+        coins: totals.coins,
+    });
     Ok(Json(Balances { balances: balances.collect(), complete: finish(snapshot, time_us).await? }))
 }
 
@@ -325,7 +330,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
         let show = |entry| Payment::listed(entry, query.with_spent == Some(true));
         let payments = entries.iter().take(limit as usize).map(show).collect();
         return Ok(Json(Payments {
-        asset: query.asset,
+            asset: query.asset,
             payments,
             next_cursor,
             last_loss_us: caller.last_loss_us.unwrap_or(caller.lost_until_us).into(),

@@ -130,7 +130,8 @@ pub(super) async fn get_statement_csv(
     }
     query.wait(&mut caller).await?;
     let first = query.read(&caller, MAX_LIMIT).await?;
-    let name = if query.asset.is_founding() { "statement".into() } else { format!("statement-{}", query.asset) };
+    let name =
+        if query.asset.is_founding() { "statement".into() } else { format!("statement-{}", query.asset) };
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".into()),
         (CONTENT_DISPOSITION.as_str(), format!("attachment; filename={name}.csv")),
@@ -203,7 +204,11 @@ impl StatementQuery {
 
     /// A place is the end of the period, the last position, and the closing totals.
     fn pages(&self, caller: &Caller) -> Result<Pages<(u64, u64, u32, Totals)>, ApiError> {
-        Pages::of(caller.account(self.asset), ("statement", period(self.from, self.to)?), self.cursor.as_deref())
+        Pages::of(
+            caller.account(self.asset),
+            ("statement", period(self.from, self.to)?),
+            self.cursor.as_deref(),
+        )
     }
 
     async fn read(&self, caller: &Caller, limit: u32) -> Result<Sheet, ApiError> {

@@ -76,7 +76,10 @@ impl Book {
     pub async fn drop_decided(&mut self, owners: &[PublicKey], snapshot: &mut Snapshot<'_>) -> Result<()> {
         let (now_us, mut unread) = (snapshot.complete_until_us, HashMap::<Account, u64>::new());
         for open in owners.iter().flat_map(|it| self.of(it)).filter(|it| it.read_until_us < now_us) {
-            unread.entry(open.account).and_modify(|it| *it = open.read_until_us.min(*it)).or_insert(open.read_until_us);
+            unread
+                .entry(open.account)
+                .and_modify(|it| *it = open.read_until_us.min(*it))
+                .or_insert(open.read_until_us);
         }
         let unread = Vec::from_iter(unread);
         let spent = snapshot.spent_since(&unread).await?;

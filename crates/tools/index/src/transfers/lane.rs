@@ -76,10 +76,15 @@ impl Lane {
             }
             match self.decide(&orders).await.map(Vec::into_iter) {
                 Ok(mut verdicts) => {
-                    replies.into_iter().for_each(|(count, it)| _ = it.send(verdicts.by_ref().take(count).collect()));
+                    replies
+                        .into_iter()
+                        .for_each(|(count, it)| _ = it.send(verdicts.by_ref().take(count).collect()));
                 }
                 Err(error) => {
-                    tracing::warn!("cannot make transfers in {}: {error:#}", name(self.share.database as usize));
+                    tracing::warn!(
+                        "cannot make transfers in {}: {error:#}",
+                        name(self.share.database as usize)
+                    );
                     drop(replies);
                     sleep(RETRY_AFTER / 4).await;
                 }
@@ -121,7 +126,8 @@ impl Lane {
             let book = &mut self.cache.book;
             book.drop_decided(&owners, &mut snapshot).await?;
             book.ask_about(&owners, &self.client);
-            let verdicts = round::decide(orders, book, &mut snapshot, place.map(|it| Expiry(it.expiry))).await?;
+            let verdicts =
+                round::decide(orders, book, &mut snapshot, place.map(|it| Expiry(it.expiry))).await?;
             snapshot.close().await?;
             if verdicts.iter().any(|it| matches!(it, Verdict::Wait(_) | Verdict::Repeat(_))) {
                 index.clock.hurry_past(now_us());
@@ -137,12 +143,18 @@ impl Lane {
     /// Reads the batches that others have logged, or all of them if the database has gone back.
     async fn catch_up(&mut self, snapshot: &mut Snapshot<'_>) -> Result<()> {
         opening::check_ledger(&self.index, &snapshot.state)?;
-        ensure!(snapshot.state.partitions == self.share.partitions, "it was made by another kind of database");
+        ensure!(
+            snapshot.state.partitions == self.share.partitions,
+            "it was made by another kind of database"
+        );
         let (epoch, settled_us) = (snapshot.state.epoch, snapshot.complete_until_us);
         let mut later = None;
-        if let Some(last) = self.cache.last.filter(|_| epoch == self.cache.reached.0 && settled_us >= self.cache.reached.1) {
+        if let Some(last) =
+            self.cache.last.filter(|_| epoch == self.cache.reached.0 && settled_us >= self.cache.reached.1)
+        {
             let mut batches = snapshot.batches_from(last.place).await?;
-            if batches.first().is_some_and(|(place, bytes)| *place == last.place && hash(bytes) == last.hash) {
+            if batches.first().is_some_and(|(place, bytes)| *place == last.place && hash(bytes) == last.hash)
+            {
                 self.unpaced += batches.len() as u32 - 1;
                 later = Some(batches.split_off(1));
             }
@@ -158,7 +170,8 @@ impl Lane {
         self.cache.book.drop_before(first_live(settled_us));
         for (place, bytes) in batches {
             let Batch { read_until_us, bodies } = borsh::from_slice(&bytes)?;
-            let bodies = bodies.into_iter().map(|it| Payment::from_body(it.into())).collect::<Result<_, _>>()?;
+            let bodies =
+                bodies.into_iter().map(|it| Payment::from_body(it.into())).collect::<Result<_, _>>()?;
             self.cache.push(place, hash(&bytes), read_until_us, bodies);
         }
         Ok(())
@@ -167,10 +180,16 @@ impl Lane {
     /// Returns whether the bodies may be given out.
     async fn log(&mut self, place: Place, bodies: Vec<Payment>) -> Result<bool> {
         let read_until_us = self.cache.reached.1;
-        let bytes = borsh::to_vec(&Batch { read_until_us, bodies: bodies.iter().map(|it| it.body().into()).collect() })?;
-        let (hash, first_needed) = (hash(&bytes), Place { expiry: first_live(read_until_us), number: 0, ..place });
+        let bytes = borsh::to_vec(&Batch {
+            read_until_us,
+            bodies: bodies.iter().map(|it| it.body().into()).collect(),
+        })?;
+        let (hash, before) = (hash(&bytes), self.cache.last.map(|it| (it.place, it.hash)));
         let database = &self.index.databases[self.share.database as usize];
-        if !database.log_batch(self.share.partition, place, bytes, first_needed).await? {
+        if !database
+            .log_batch(self.share.partition, before, (place, hash), bytes, first_live(read_until_us))
+            .await?
+        {
             return Ok(false);
         }
         self.unpaced += 1;
@@ -189,7 +208,9 @@ impl Lane {
             book.add(bodies, last.read_until_us);
         } else {
             let (database, expiry) = (name(self.share.database as usize), last.place.expiry);
-            tracing::warn!("{database} may lack transfers that expire at {expiry}, so some owners wait until it has read that far");
+            tracing::warn!(
+                "{database} may lack transfers that expire at {expiry}, so some owners wait until it has read that far"
+            );
         }
         Ok(is_confirmed)
     }

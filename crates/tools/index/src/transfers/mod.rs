@@ -66,11 +66,15 @@ pub(crate) enum Verdict {
     /// The coins are too many for one payment, so these must gather them first.
     Merge(Vec<Payment>),
     Wait(&'static str),
-    Short { balance: u128 },
+    Short {
+        balance: u128,
+    },
     KeyReused,
     /// The index began from an export, and so cannot know.
     BeforeStart,
-    ExceedsSale { left: u64 },
+    ExceedsSale {
+        left: u64,
+    },
 }
 
 /// The lanes of one process.
@@ -85,17 +89,25 @@ impl Lanes {
         let pace = Arc::new(Pace::default());
         let start = |database: usize, partition: u32| {
             let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
-            tokio::spawn(Lane::new(index.clone(), client.clone(), database, partition).run(requests, pace.clone()));
+            tokio::spawn(
+                Lane::new(index.clone(), client.clone(), database, partition).run(requests, pace.clone()),
+            );
             queue
         };
         let queues = index.databases.iter().enumerate();
-        let queues = queues.map(|(number, it)| (0..it.partitions()).map(|part| start(number, part)).collect()).collect();
+        let queues = queues
+            .map(|(number, it)| (0..it.partitions()).map(|part| start(number, part)).collect())
+            .collect();
         Self { index, queues }
     }
 
     /// The verdicts are in the order of the orders.
     pub async fn decide(&self, orders: Vec<Order>) -> Vec<Verdict> {
-        let mut verdicts = vec![Verdict::Wait("the index cannot use its database, or cannot reach the cluster"); orders.len()];
+        let mut verdicts =
+            vec![
+                Verdict::Wait("the index cannot use its database, or cannot reach the cluster");
+                orders.len()
+            ];
         let mut shares = std::collections::HashMap::<_, (Vec<usize>, Vec<Order>)>::new();
         for (position, order) in orders.into_iter().enumerate() {
             let database = Layout::database_of(&order.account.owner, self.queues.len());

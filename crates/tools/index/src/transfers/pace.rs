@@ -21,7 +21,8 @@ impl Pace {
     /// Counts batches, whichever process has logged them. Returns when the lane may go on.
     pub fn count(&self, batches: u32, shards: u32) -> Instant {
         let (mut used, now) = (self.0.lock(), Instant::now());
-        let gap = Duration::from_secs(LONGEST_RESERVATION_S.into()) / (RESERVATIONS_PER_SHARD * shards.max(1));
+        let gap =
+            Duration::from_secs(LONGEST_RESERVATION_S.into()) / (RESERVATIONS_PER_SHARD * shards.max(1));
         let until = (used.unwrap_or(now).max(now) + gap * batches).min(now + 2 * BURST);
         *used = Some(until);
         now + until.saturating_duration_since(now + BURST)

@@ -48,9 +48,12 @@ pub(super) async fn decide(
         } else if let Some(paid) = paid.get(key) {
             if_alike(paid.terms, paid.sent, Verdict::Paid(paid.id))
         } else if let Some(&(body, fate)) = open.get(key) {
-            let verdict = if fate == Fate::Accepted { Verdict::Paid(body.id()) } else { Verdict::Repeat(body.clone()) };
+            let verdict =
+                if fate == Fate::Accepted { Verdict::Paid(body.id()) } else { Verdict::Repeat(body.clone()) };
             if_alike(Terms::of(body), sent(body), verdict)
-        } else if start_us > 0 && order.refund.map_or(reached.1 < start_us + KEYS_LAST_US, |it| it.sale_us <= start_us) {
+        } else if start_us > 0
+            && order.refund.map_or(reached.1 < start_us + KEYS_LAST_US, |it| it.sale_us <= start_us)
+        {
             Verdict::BeforeStart
         } else if let Err(why) = expiry {
             Verdict::Wait(why)
@@ -71,7 +74,8 @@ pub(super) async fn decide(
     }
     let Ok(expiry) = expiry else { return Ok(verdicts) };
     wants.retain(|account, wants| {
-        !wants.is_empty() && book.of(&account.owner).iter().map(|it| it.body.body().len()).sum::<usize>() < MOST_OPEN_BYTES
+        !wants.is_empty()
+            && book.of(&account.owner).iter().map(|it| it.body.body().len()).sum::<usize>() < MOST_OPEN_BYTES
     });
     let pools = fill_pools(&mut wants, book, snapshot, &mut verdicts).await?;
     for (wants, pool) in wants.into_values().zip(pools) {
@@ -83,8 +87,12 @@ pub(super) async fn decide(
 type Key = (PublicKey, TransferKey);
 
 fn open_bodies<'a>(book: &'a Book, keys: &[Key]) -> HashMap<Key, (&'a Payment, Fate)> {
-    let (wanted, owners) = (HashSet::<&Key>::from_iter(keys), HashSet::<_>::from_iter(keys.iter().map(|it| it.0)));
-    let keyed = owners.iter().flat_map(|it| book.of(it)).filter_map(|it| Some(((it.account.owner, it.body.key()?), it)));
+    let (wanted, owners) =
+        (HashSet::<&Key>::from_iter(keys), HashSet::<_>::from_iter(keys.iter().map(|it| it.0)));
+    let keyed = owners
+        .iter()
+        .flat_map(|it| book.of(it))
+        .filter_map(|it| Some(((it.account.owner, it.body.key()?), it)));
     keyed.filter(|(key, _)| wanted.contains(key)).map(|(key, it)| (key, (&it.body, it.fate()))).collect()
 }
 
@@ -108,7 +116,8 @@ async fn amount_of(
     book: &Book,
     snapshot: &mut Snapshot<'_>,
 ) -> Result<Result<Amount, Verdict>> {
-    let asked = Amount::new(order.payees.iter().map(|it| it.amount.get()).sum()).context("an order has no payee")?;
+    let asked =
+        Amount::new(order.payees.iter().map(|it| it.amount.get()).sum()).context("an order has no payee")?;
     let Some(Refund { sale, is_rest, .. }) = order.refund else { return Ok(Ok(asked)) };
     let mut left = sale.saturating_sub(snapshot.sent_with(order.account, &order.reference).await?);
     let rivals = earlier.iter().filter(|it| it.order.reference == order.reference);
@@ -121,11 +130,17 @@ async fn amount_of(
             }
         }
     }
-    Ok(match Amount::new(if is_rest { left.min(i64::MAX as u64) } else { asked.get() }).filter(|it| it.get() <= left) {
-        None => Err(Verdict::ExceedsSale { left }),
-        Some(it) if it.get() > left.saturating_sub(in_doubt) => Err(Verdict::Wait("another refund of that payment is under way")),
-        Some(amount) => Ok(amount),
-    })
+    Ok(
+        match Amount::new(if is_rest { left.min(i64::MAX as u64) } else { asked.get() })
+            .filter(|it| it.get() <= left)
+        {
+            None => Err(Verdict::ExceedsSale { left }),
+            Some(it) if it.get() > left.saturating_sub(in_doubt) => {
+                Err(Verdict::Wait("another refund of that payment is under way"))
+            }
+            Some(amount) => Ok(amount),
+        },
+    )
 }
 
 /// One for each account. It takes out the wants that exceed their balance.
@@ -135,10 +150,12 @@ async fn fill_pools(
     snapshot: &mut Snapshot<'_>,
     verdicts: &mut [Verdict],
 ) -> Result<Vec<Pool>> {
-    let counts = Vec::from_iter(wants.iter().map(|(account, it)| (*account, FIRST_COINS + 2 * it.len() as u32)));
+    let counts =
+        Vec::from_iter(wants.iter().map(|(account, it)| (*account, FIRST_COINS + 2 * it.len() as u32)));
     let largest = snapshot.coins_of(&counts, true).await?;
     let first_page = |account: &Account| largest.get(account).map_or(&[][..], Vec::as_slice);
-    let with_more = Vec::from_iter(counts.iter().copied().filter(|(it, count)| first_page(it).len() == *count as usize));
+    let with_more =
+        Vec::from_iter(counts.iter().copied().filter(|(it, count)| first_page(it).len() == *count as usize));
     let smallest = snapshot.coins_of(&with_more, false).await?;
     let totals = snapshot.totals_of(&Vec::from_iter(with_more.iter().map(|it| it.0))).await?;
     let mut pools = Vec::new();
@@ -169,7 +186,8 @@ fn make_bodies(wants: Vec<Want<'_>>, mut pool: Pool, expiry: Expiry, verdicts: &
         if let Some(inputs) = pool.take(want.amount) {
             served.push((want, inputs));
         } else if may_merge && let merges @ [_, ..] = &pool.take_merges(want.amount)[..] {
-            verdicts[want.position] = Verdict::Merge(merges.iter().map(|it| merge(it, expiry)).collect::<Result<_>>()?);
+            verdicts[want.position] =
+                Verdict::Merge(merges.iter().map(|it| merge(it, expiry)).collect::<Result<_>>()?);
             may_merge = false;
         }
     }

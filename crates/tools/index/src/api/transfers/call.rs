@@ -13,7 +13,9 @@ use tollgate_api::{ApiError, Denied};
 use tollgate_client::FoundPayment;
 use tollgate_client::index::refund_reference;
 use tollgate_index_store::{Account, Terms};
-use tollgate_payment::{Amount, MAX_REFERENCE_BYTES, Output, Payment, PaymentId, PublicKey, RANDOM_NONCES, TransferKey};
+use tollgate_payment::{
+    Amount, MAX_REFERENCE_BYTES, Output, Payment, PaymentId, PublicKey, RANDOM_NONCES, TransferKey,
+};
 use tollgate_proto::v1::Access;
 
 use super::{Body, Outcome, Refund, Transfer};
@@ -92,7 +94,9 @@ impl Call {
             return Vec::new();
         };
         self.reason = NO_CLUSTER;
-        let Some(opened_us) = access.opened_us.or((access.epoch == 0).then_some(0)) else { return Vec::new() };
+        let Some(opened_us) = access.opened_us.or((access.epoch == 0).then_some(0)) else {
+            return Vec::new();
+        };
         let mut needed_us = 0;
         if let Some(refund) = self.refund {
             if let Err(error) = self.read_sale(api, refund, &access).await {
@@ -114,7 +118,10 @@ impl Call {
                 reference: self.reference.clone(),
                 payees: payees.into(),
                 refund: self.sale,
-                later: (later.iter().map(|it| it.amount.get()).sum(), later.len().div_ceil(PART_PAYEES).min(PARTS_AT_ONCE)),
+                later: (
+                    later.iter().map(|it| it.amount.get()).sum(),
+                    later.len().div_ceil(PART_PAYEES).min(PARTS_AT_ONCE),
+                ),
                 needed: (access.epoch, needed_us.max(self.after_us.unwrap_or(0))),
                 opened_us,
             }
@@ -127,7 +134,9 @@ impl Call {
         let (first_part, mut bodies, mut refusal) = (self.paid.len(), Vec::new(), None);
         let (mut payees_paid, mut may_have_income) = (self.payees.len().min(first_part * PART_PAYEES), false);
         let count = verdicts.len();
-        for (verdict, part) in join_all(verdicts.into_iter().map(|it| with_status(api, it))).await.into_iter().zip(first_part..) {
+        for (verdict, part) in
+            join_all(verdicts.into_iter().map(|it| with_status(api, it))).await.into_iter().zip(first_part..)
+        {
             let first = part * PART_PAYEES;
             let count = PART_PAYEES.min(self.payees.len() - first);
             let show = |body: &Payment, count| Body { body: hex::encode(body.body()), first, count };
@@ -152,7 +161,8 @@ impl Call {
         } else if payees_paid == self.payees.len() {
             self.outcome = Some(Outcome::Paid { payments: std::mem::take(&mut self.paid) });
         } else {
-            return self.paid.len() == first_part + count || (may_have_income && self.learn_present(api).await);
+            return self.paid.len() == first_part + count
+                || (may_have_income && self.learn_present(api).await);
         }
         false
     }
@@ -160,10 +170,13 @@ impl Call {
     fn error_of(&self, verdict: &Verdict) -> ApiError {
         let asset = self.account.asset;
         match verdict {
-            Verdict::Short { balance } => conflict("insufficient_funds", format!("the balance is only {}", asset.show(balance))),
-            Verdict::ExceedsSale { left } => {
-                conflict("refund_exceeds_sale", format!("{} of that payment is left to refund", asset.show(left)))
+            Verdict::Short { balance } => {
+                conflict("insufficient_funds", format!("the balance is only {}", asset.show(balance)))
             }
+            Verdict::ExceedsSale { left } => conflict(
+                "refund_exceeds_sale",
+                format!("{} of that payment is left to refund", asset.show(left)),
+            ),
             Verdict::BeforeStart => conflict(
                 "before_start",
                 "this index began from an export, and lacks that payment's refunds or the keys of the last 30 days",
@@ -190,17 +203,28 @@ impl Call {
         }
         let Ok(found) = api.client.payment(refund.payment).await else { return Ok(()) };
         let Account { owner, asset } = self.account;
-        let no_sale = || conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset").at_field("refund.payment");
+        let no_sale = || {
+            conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
+                .at_field("refund.payment")
+        };
         let FoundPayment::Accepted { signed, timestamp_us } = found else { return Err(no_sale()) };
         let sale = Amount::new(signed.payment().paid_to(owner, asset)).ok_or_else(no_sale)?;
         if timestamp_us <= covered_until_us(access) {
-            return Err(conflict("refund_unknown", "a coin that a restore has covered may be a refund of that payment"));
+            return Err(conflict(
+                "refund_unknown",
+                "a coin that a restore has covered may be a refund of that payment",
+            ));
         }
         let payee = refund.address.map(|it| it.0).or(signed.sole_payer()).ok_or_else(|| {
-            conflict("payer_unknown", "that payment has no one plain payer, so give the address").at_field("refund.address")
+            conflict("payer_unknown", "that payment has no one plain payer, so give the address")
+                .at_field("refund.address")
         })?;
         self.payees = vec![Output::new(payee, refund.amount.unwrap_or(sale)).of(asset)];
-        self.sale = Some(transfers::Refund { sale: sale.get(), sale_us: timestamp_us, is_rest: refund.amount.is_none() });
+        self.sale = Some(transfers::Refund {
+            sale: sale.get(),
+            sale_us: timestamp_us,
+            is_rest: refund.amount.is_none(),
+        });
         Ok(())
     }
 }
@@ -247,8 +271,14 @@ fn conflict(code: &'static str, message: impl std::fmt::Display) -> ApiError {
 
 /// The key in the body that pays from this payee on.
 fn ledger_key(key: &str, first: usize) -> TransferKey {
-    let hash = Sha256::new_with_prefix("tollgate/transfer/v1").chain_update((first as u32).to_be_bytes()).chain_update(key);
-    hash.finalize().first_chunk().copied().and_then(TransferKey::new).expect("nobody can find a hash of zeros")
+    let hash = Sha256::new_with_prefix("tollgate/transfer/v1")
+        .chain_update((first as u32).to_be_bytes())
+        .chain_update(key);
+    hash.finalize()
+        .first_chunk()
+        .copied()
+        .and_then(TransferKey::new)
+        .expect("nobody can find a hash of zeros")
 }
 
 /// It is never zero, which is a single payment's.

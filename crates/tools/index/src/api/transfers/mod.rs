@@ -124,13 +124,19 @@ struct Body {
 /// The token needs the scopes `pay` and `feed`. The index chooses the coins, and the caller signs and submits.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = Transfers,
     responses((status = 200, body = Results, description = "Any request may be repeated, at any process."), Failures))]
-pub(super) async fn make_transfers(State(api): State<Arc<Api>>, request: Request) -> Result<Response, ApiError> {
+pub(super) async fn make_transfers(
+    State(api): State<Arc<Api>>,
+    request: Request,
+) -> Result<Response, ApiError> {
     let (head, body) = request.into_parts();
     let caller = Caller::of_any_owner(&api, &head.headers).await?;
     // A token's first request comes on an anonymous connection, which is read slowly.
-    let close = head.extensions.get::<AnonymousConnection>().inspect(|it| it.lift()).map(|_| [(CONNECTION, "close")]);
+    let close =
+        head.extensions.get::<AnonymousConnection>().inspect(|it| it.lift()).map(|_| [(CONNECTION, "close")]);
     let too_large = |what: &str| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", what);
-    let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|_| too_large("the body is cut short, or over 16 MiB"))?;
+    let body = to_bytes(body, MAX_BODY_BYTES)
+        .await
+        .map_err(|_| too_large("the body is cut short, or over 16 MiB"))?;
     let Transfers { transfers } = request::read(&mut serde_json::Deserializer::from_slice(&body))?;
     if transfers.len() > MAX_TRANSFERS || transfers.iter().map(|it| it.to.len()).sum::<usize>() > MAX_PAYEES {
         return Err(too_large("a request has at most 1,000 transfers and 100,000 payees"));
@@ -151,7 +157,8 @@ pub(super) async fn make_transfers(State(api): State<Arc<Api>>, request: Request
     for call in &calls {
         caller.judge_payer(call.owner()).await.map(drop)?;
     }
-    Ok((close, Json(Results { results: calls.into_iter().map(Call::into_outcome).collect() })).into_response())
+    Ok((close, Json(Results { results: calls.into_iter().map(Call::into_outcome).collect() }))
+        .into_response())
 }
 
 /// Takes every call as far as it can go without waiting.
@@ -163,10 +170,15 @@ async fn decide(caller: &Caller, calls: &mut [Call]) -> Result<(), ApiError> {
         for call in &going {
             accesses.push(caller.judge_payer(call.owner()).await?);
         }
-        let orders = join_all(going.iter_mut().zip(accesses).map(|(call, access)| call.orders(&caller.api, access))).await;
+        let orders =
+            join_all(going.iter_mut().zip(accesses).map(|(call, access)| call.orders(&caller.api, access)))
+                .await;
         let counts = Vec::from_iter(orders.iter().map(Vec::len));
         let mut verdicts = caller.api.lanes.decide(orders.into_iter().flatten().collect()).await.into_iter();
-        let taken = going.iter_mut().zip(counts).map(|(call, count)| call.take(&caller.api, verdicts.by_ref().take(count).collect()));
+        let taken = going
+            .iter_mut()
+            .zip(counts)
+            .map(|(call, count)| call.take(&caller.api, verdicts.by_ref().take(count).collect()));
         let mut goes_on = join_all(Vec::from_iter(taken)).await.into_iter();
         going.retain(|_| goes_on.next() == Some(true));
     }

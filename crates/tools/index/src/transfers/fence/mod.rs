@@ -2,7 +2,8 @@
 //!
 //! Bodies are logged in batches. Their expiries lie on a grid, and the batches of one expiry are numbered. **Nobody is given
 //! a body until the ledger has [reserved](tollgate_client::Client::reserve) its batch's place for that batch,** and a place
-//! is tried only once the one before it is confirmed. Before a lane moves to a later expiry, it closes each earlier one that
+//! is tried only once the one before it is confirmed. A log takes a batch only if it has the one before, so it has no gap.
+//! Before a lane moves to a later expiry, it closes each earlier one that
 //! is still live, with an empty batch in the next place.
 //!
 //! So a log that lacks a batch, because its database is new, has gone back or has a twin, finds a place taken. The lane then
@@ -66,10 +67,14 @@ pub(super) fn next_step(last: Option<&Last>, epoch: u32, opened_us: u64, settled
         return Step::Wait("the ledger has just been restored, and earlier transfers have yet to expire");
     }
     let next = match last {
-        Some(last) if settled_us < last.read_until_us => return Step::Wait("the index is reading the feed again"),
+        Some(last) if settled_us < last.read_until_us => {
+            return Step::Wait("the index is reading the feed again");
+        }
         Some(last) if last.place.expiry >= live => match (last.is_confirmed, last.is_closing) {
             (None, _) => return Step::Confirm,
-            (Some(false), _) => return Step::Wait("the index may lack recent transfers, which have yet to expire"),
+            (Some(false), _) => {
+                return Step::Wait("the index may lack recent transfers, which have yet to expire");
+            }
             (Some(true), true) => Place { epoch, expiry: last.place.expiry + GRID_S, number: 0 },
             (Some(true), false) => Place { number: last.place.number + 1, ..last.place },
         },
@@ -83,15 +88,19 @@ pub(super) fn next_step(last: Option<&Last>, epoch: u32, opened_us: u64, settled
 pub(super) fn claims(share: Share, Last { place, hash, .. }: &Last) -> Vec<(PaymentId, [u8; 32])> {
     let digest = |numbers: &[u32]| {
         let begun = Sha256::new_with_prefix("tollgate/index/place/v1");
-        <[u8; 32]>::from(numbers.iter().fold(begun, |hash, it| hash.chain_update(it.to_be_bytes())).finalize())
+        <[u8; 32]>::from(
+            numbers.iter().fold(begun, |hash, it| hash.chain_update(it.to_be_bytes())).finalize(),
+        )
     };
     let key = |numbers: &[u32]| {
-        PaymentId(digest(&[&[place.epoch, place.expiry], numbers].concat())).with_expiry(Expiry(place.expiry + SPARE_S))
+        PaymentId(digest(&[&[place.epoch, place.expiry], numbers].concat()))
+            .with_expiry(Expiry(place.expiry + SPARE_S))
     };
     let Share { databases, database, partitions, partition } = share;
     let mut claims = vec![(key(&[databases, database, partitions, partition, place.number]), *hash)];
     if place.number == 0 {
-        claims.extend([(key(&[]), digest(&[databases])), (key(&[databases, database]), digest(&[partitions]))]);
+        claims
+            .extend([(key(&[]), digest(&[databases])), (key(&[databases, database]), digest(&[partitions]))]);
     }
     claims
 }

@@ -18,6 +18,7 @@ const SECOND_US: u64 = 1_000_000;
 enum Bug {
     TrustsItsDatabase,
     ClosesNoExpiry,
+    LeavesGaps,
     IgnoresRewinds,
     IgnoresRestores,
     IgnoresOtherDivisions,
@@ -49,8 +50,8 @@ struct Ledger {
 
 #[derive(Clone, Copy, Default)]
 struct Process {
-    /// A batch that it has decided on, and has yet to log in this database.
-    unlogged: Option<(usize, Last, Option<Body>)>,
+    /// A batch that it has decided on, and has yet to log in this database, after this one.
+    unlogged: Option<(usize, Option<Last>, Last, Option<Body>)>,
     /// One that it has yet to confirm.
     unconfirmed: Option<(Share, Last, Option<Body>)>,
     /// The last that it has asked the ledger about.
@@ -101,18 +102,26 @@ fn play(seed: u64, bug: Option<Bug>) -> Option<usize> {
         settled_us: 0,
         log: BTreeMap::new(),
     };
-    let (mut databases, mut backups) = ([empty(1), empty(random.random_range(1..=2))], Vec::<Database>::new());
+    let (mut databases, mut backups) =
+        ([empty(1), empty(random.random_range(1..=2))], Vec::<Database>::new());
     let (mut processes, mut given) = ([Process::default(); 3], Vec::new());
     let twin_share = *[0.0, 0.02, 0.5].choose(&mut random)?;
     for tick in 0..6_000u32 {
-        let (number, process) = (usize::from(random.random_bool(twin_share)), &mut processes[random.random_range(0..3)]);
+        let (number, process) =
+            (usize::from(random.random_bool(twin_share)), &mut processes[random.random_range(0..3)]);
         let database = &mut databases[number];
         match random.random_range(0..1_000) {
             0..3 => *process = Process::default(),
             3..20 => backups.push(database.clone()),
-            20..22 => *database = backups.iter().rev().take(3).nth(random.random_range(0..3)).unwrap_or(database).clone(),
+            20..22 => {
+                *database =
+                    backups.iter().rev().take(3).nth(random.random_range(0..3)).unwrap_or(database).clone()
+            }
             22 => *database = empty(database.share.databases),
-            23..33 => database.settled_us = database.settled_us.saturating_sub(random.random_range(0..60 * SECOND_US)),
+            23..33 => {
+                database.settled_us =
+                    database.settled_us.saturating_sub(random.random_range(0..60 * SECOND_US))
+            }
             33 if random.random_bool(0.3) => {
                 let cut_us = ledger.time_us - random.random_range(0..20 * SECOND_US);
                 ledger.accepted.retain(|it| it.0 <= cut_us);
@@ -122,7 +131,8 @@ fn play(seed: u64, bug: Option<Bug>) -> Option<usize> {
             33..100 => ledger.time_us += random.random_range(0..2 * SECOND_US),
             100..200 => {
                 let until_us = ledger.time_us - random.random_range(0..3 * SECOND_US);
-                database.settled_us = if database.epoch == ledger.epoch { database.settled_us.max(until_us) } else { 0 };
+                database.settled_us =
+                    if database.epoch == ledger.epoch { database.settled_us.max(until_us) } else { 0 };
                 database.epoch = ledger.epoch;
             }
             200..300 => {
@@ -132,11 +142,15 @@ fn play(seed: u64, bug: Option<Bug>) -> Option<usize> {
                 }
             }
             _ => {
-                if let Some((number, last, body)) = process.unlogged.take() {
+                if let Some((number, before, last, body)) = process.unlogged.take() {
                     let Database { share, log, .. } = &mut databases[number];
-                    if !log.contains_key(&last.place) {
+                    let follows = before
+                        .is_none_or(|it| log.get(&it.place).is_some_and(|found| found.0.hash == it.hash));
+                    if (follows || bug == Some(Bug::LeavesGaps)) && !log.contains_key(&last.place) {
                         log.insert(last.place, (last, body));
-                        log.retain(|it, _| (it.epoch, it.expiry) >= (last.place.epoch, first_live(last.read_until_us)));
+                        log.retain(|it, _| {
+                            (it.epoch, it.expiry) >= (last.place.epoch, first_live(last.read_until_us))
+                        });
                         process.unconfirmed = Some((*share, last, body));
                     }
                 } else if let Some((share, last, body)) = process.unconfirmed.take() {
@@ -147,7 +161,8 @@ fn play(seed: u64, bug: Option<Bug>) -> Option<usize> {
                         _ => 3,
                     });
                     // A process ends with the cluster that it was started for.
-                    let is_confirmed = last.place.epoch == ledger.epoch && claims.into_iter().all(|it| ledger.reserve(it));
+                    let is_confirmed =
+                        last.place.epoch == ledger.epoch && claims.into_iter().all(|it| ledger.reserve(it));
                     process.asked = Some(Last { is_confirmed: Some(is_confirmed), ..last });
                     given.extend(body.filter(|_| is_confirmed));
                 } else if database.epoch == ledger.epoch {
@@ -162,21 +177,32 @@ fn play(seed: u64, bug: Option<Bug>) -> Option<usize> {
 
 impl Process {
     /// What a round does with one snapshot.
-    fn read(&mut self, number: usize, database: &Database, ledger: &Ledger, (key, id): (u32, u64), bug: Option<Bug>) {
+    fn read(
+        &mut self,
+        number: usize,
+        database: &Database,
+        ledger: &Ledger,
+        (key, id): (u32, u64),
+        bug: Option<Bug>,
+    ) {
         let log = database.log.values().filter(|it| it.0.place.epoch == database.epoch);
         let (stored, body) = log.clone().next_back().copied().unzip();
         let last = stored.map(|it| self.asked.filter(|asked| asked.hash == it.hash).unwrap_or(it));
-        let is_paid = ledger.accepted.iter().any(|(time_us, it)| *time_us <= database.settled_us && it.key == key);
-        let is_open = log.filter_map(|it| it.1).any(|it| it.key == key && it.expiry >= first_live(database.settled_us));
+        let is_paid =
+            ledger.accepted.iter().any(|(time_us, it)| *time_us <= database.settled_us && it.key == key);
+        let is_open =
+            log.filter_map(|it| it.1).any(|it| it.key == key && it.expiry >= first_live(database.settled_us));
         let (place, body) = match step(database, ledger, last, bug) {
             Step::Confirm => return self.unconfirmed = last.map(|it| (database.share, it, body.flatten())),
             Step::Close(place) => (place, None),
-            Step::Write(place) if !is_paid && !is_open => (place, Some(Body { id, key, expiry: place.expiry })),
+            Step::Write(place) if !is_paid && !is_open => {
+                (place, Some(Body { id, key, expiry: place.expiry }))
+            }
             Step::Write(_) | Step::Wait(_) => return,
         };
         let (hash, read_until_us) = (Sha256::digest(id.to_be_bytes()).into(), database.settled_us);
         let last = Last { place, is_closing: body.is_none(), read_until_us, hash, is_confirmed: None };
-        self.unlogged = Some((number, last, body));
+        self.unlogged = Some((number, stored, last, body));
     }
 }
 
@@ -191,7 +217,14 @@ fn no_key_pays_twice_and_most_pay() {
 #[test]
 fn each_part_of_the_rule_is_needed() {
     use Bug::*;
-    for bug in [TrustsItsDatabase, ClosesNoExpiry, IgnoresRewinds, IgnoresRestores, IgnoresOtherDivisions] {
+    for bug in [
+        TrustsItsDatabase,
+        ClosesNoExpiry,
+        LeavesGaps,
+        IgnoresRewinds,
+        IgnoresRestores,
+        IgnoresOtherDivisions,
+    ] {
         assert!((0..2_000).any(|seed| play(seed, Some(bug)).is_none()), "{bug:?} is not caught");
     }
 }
