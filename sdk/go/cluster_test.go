@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -98,6 +99,41 @@ func TestAP256KeySignsAloneAndInAPolicy(t *testing.T) {
 		payment := must(tollgate.Transfer(coins, []tollgate.Output{{Owner: next, Amount: 5}}, c.Expiry(time.Minute)).Seal())
 		must(0, c.Submit(c.ctx, must(payment.SignWith(c.ledger, []*tollgate.Policy{both}, c.alice, card))))
 		coins = payment.Coins()
+	}
+}
+
+func TestEachKeyPaysOnceAndRefundsStopAtTheSale(t *testing.T) {
+	c, shopKey := connect(t), tollgate.GenerateKey()
+	index, shop := must(tollgate.NewIndex(c.config)), shopKey.Owner()
+	transfers, alice, till := tollgate.NewTransfers(c.Client, index), must(tollgate.AccountOf(c.alice)), must(tollgate.AccountOf(shopKey))
+	refusal := func(_ tollgate.PaymentID, err error) string {
+		if refusal, ok := errors.AsType[*tollgate.RefusalError](err); ok {
+			return refusal.Code
+		}
+		return fmt.Sprint(err)
+	}
+	c.mint(1, 2000)
+	sales := make([]tollgate.PaymentID, 40)
+	var calls sync.WaitGroup
+	for i := range sales {
+		calls.Go(func() {
+			sales[i] = must(transfers.Transfer(c.ctx, alice, shop, 10, tollgate.Details{Key: strconv.Itoa(i % 20)}))
+		})
+	}
+	calls.Wait()
+	if !slices.Equal(sales[:20], sales[20:]) {
+		t.Error(sales)
+	}
+	parts := must(transfers.Payout(c.ctx, alice, slices.Repeat([]tollgate.Payee{{Owner: shop, Amount: 1}}, 1001), tollgate.Details{Key: "wages"}))
+	got := []string{
+		refusal(transfers.Transfer(c.ctx, alice, shop, 11, tollgate.Details{Key: "0"})),
+		refusal(transfers.Refund(c.ctx, till, tollgate.Refund{Sale: sales[0], Amount: 4}, tollgate.Details{Key: "a"})),
+		refusal(transfers.Refund(c.ctx, till, tollgate.Refund{Sale: sales[0], Amount: 7}, tollgate.Details{Key: "b"})),
+		refusal(transfers.Refund(c.ctx, till, tollgate.Refund{Sale: sales[0]}, tollgate.Details{Key: "b"})),
+		fmt.Sprint(len(parts), must(index.Balances(c.ctx, shop)), must(index.Of("EUR").Balance(c.ctx, shop))),
+	}
+	if !slices.Equal(got, []string{"key_reused", "<nil>", "refund_exceeds_sale", "<nil>", "2 map[:1191] 0"}) {
+		t.Error(got)
 	}
 }
 

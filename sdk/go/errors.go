@@ -7,7 +7,7 @@ import (
 )
 
 // ErrInDoubt marks a submission that got no final answer. The payment may have been accepted, or may still be.
-// Submit the same bytes again, and do not pay in another way meanwhile.
+// Submit the same bytes again, and do not pay in another way meanwhile. For a call of [Transfers], repeat it with the same key.
 var ErrInDoubt = errors.New("the payment is in doubt")
 
 // ErrInsufficientFunds says that the coins at hand do not cover an amount.

@@ -22,8 +22,8 @@ const askAgainAfter = 2 * time.Second
 // Index asks `tollgate index` about owners' money. It retries as [Client] does, and is safe for concurrent use.
 // Each answer is about the founding asset, or that of [Index.Of], and counts every payment that was accepted before the call. The token needs the scope `feed`.
 type Index struct {
-	// Waits for invoices never hold up questions.
-	questions, waits *transport
+	// Waits for invoices, and transfers, never hold up questions.
+	questions, waits, orders *transport
 	// How many calls want to wait at the index. Those for which there is no place ask now and then instead.
 	waiting *atomic.Int32
 	asset   Asset
@@ -53,12 +53,16 @@ func NewIndex(config Config) (*Index, error) {
 		return nil, err
 	}
 	waits, err := newTransport(config, indexWaitsFor+answerWithin)
-	return &Index{questions: questions, waits: waits, waiting: new(atomic.Int32)}, err
+	if err != nil {
+		return nil, err
+	}
+	orders, err := newTransport(config, indexWaitsFor+answerWithin)
+	return &Index{questions: questions, waits: waits, orders: orders, waiting: new(atomic.Int32)}, err
 }
 
 // Of gives the same index, for balances, coins and histories in another asset.
 func (x *Index) Of(asset Asset) *Index {
-	return &Index{x.questions, x.waits, x.waiting, asset}
+	return &Index{x.questions, x.waits, x.orders, x.waiting, asset}
 }
 
 // get asks about an owner's money in the index's asset.
@@ -78,6 +82,7 @@ func (x *Index) get(ctx context.Context, t *transport, owner Owner, route string
 func (x *Index) Close() {
 	x.questions.http.CloseIdleConnections()
 	x.waits.http.CloseIdleConnections()
+	x.orders.http.CloseIdleConnections()
 }
 
 // Balance is the sum of the owner's unspent coins, which may exceed 2^64.
@@ -153,11 +158,11 @@ func (x *Index) HistorySince(ctx context.Context, owner Owner, since time.Time) 
 // WaitForInvoice gives the first payment that settles the request. It gives the same one every time, so record that you have delivered.
 // If the wait ends first, and the index began from an export, the error is a [MaybePaidEarlierError].
 func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Entry, error) {
-	var about struct{ Ledger LedgerID }
-	if err := x.questions.get(ctx, "/v1/index?any_database=true", &about); err != nil {
+	ledger, err := x.ledger(ctx)
+	if err != nil {
 		return Entry{}, err
 	}
-	if about.Ledger != request.Ledger {
+	if ledger != request.Ledger {
 		return Entry{}, fmt.Errorf("the request is for another ledger, %s", request.Ledger)
 	}
 	query := url.Values{"reference": {request.Reference}}
@@ -200,6 +205,12 @@ func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Ent
 			}
 		}
 	}
+}
+
+func (x *Index) ledger(ctx context.Context) (LedgerID, error) {
+	var about struct{ Ledger LedgerID }
+	err := x.questions.get(ctx, "/v1/index?any_database=true", &about)
+	return about.Ledger, err
 }
 
 // span is the time of which the index has every payment.

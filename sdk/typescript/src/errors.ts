@@ -15,7 +15,10 @@ export class RejectedError extends TollgateError {
   }
 }
 
-/** The payment may have been accepted, or may still be. Submit the same bytes again, and do not pay in another way meanwhile. */
+/**
+ * The payment may have been accepted, or may still be. Submit the same bytes again, and do not pay in another way meanwhile.
+ * For a call of `Transfers`, repeat it with the same key.
+ */
 export class InDoubtError extends TollgateError {}
 
 /** There was no answer in time, or no endpoint can be used. The `cause` says why. */
@@ -28,6 +31,19 @@ export class MaybePaidEarlierError extends TollgateError {
     options?: ErrorOptions,
   ) {
     super(`the invoice may have been paid before the index began, at timestamp ${startUs}`, options);
+  }
+}
+
+/** The index will not make this transfer. That does not use up the key. */
+export class RefusedError extends TollgateError {
+  constructor(
+    /** Such as `insufficient_funds` or `key_reused`. */
+    readonly code: string,
+    message: string,
+    /** It is above zero only for a payout that ran short midway. Fund it, and repeat the call. */
+    readonly payeesPaid: number,
+  ) {
+    super(message);
   }
 }
 

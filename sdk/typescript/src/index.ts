@@ -16,6 +16,7 @@ export {
   InDoubtError,
   InsufficientFundsError,
   MaybePaidEarlierError,
+  RefusedError,
   RejectedError,
   TollgateError,
   UnavailableError,
@@ -28,3 +29,4 @@ export { formatRequest, parseRequest, type PaymentRequest, payRequest } from "./
 export type { CallOptions, Settings } from "./settings.js";
 export { keyName, type Signer } from "./signer.js";
 export type { Outcome } from "./submit.js";
+export { type Account, type RefundOptions, type TransferOptions, Transfers } from "./transfers.js";

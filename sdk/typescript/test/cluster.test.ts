@@ -12,6 +12,7 @@ import {
   SecretKey,
   type Settings,
   SignedPayment,
+  Transfers,
 } from "tollgate-ledger";
 import { FeedReader } from "tollgate-ledger/feed";
 
@@ -52,6 +53,28 @@ test("a P-256 key signs alone and in a policy", PATIENT, async () => {
     await client.submit(await payment.signWith(ledger, [alice, card], [both]));
     coins = payment.coins;
   }
+});
+
+test("each key pays once, and refunds stop at the sale", PATIENT, async () => {
+  const [alice, shop, transfers, index] = [
+    SecretKey.generate(),
+    SecretKey.generate(),
+    new Transfers(client),
+    new Index(),
+  ];
+  await mint(alice, 1, 2000n);
+  const pay = (key: number, amount = 10n) => transfers.transfer(alice, shop.address, amount, { key: String(key) });
+  const sales = await Promise.all(Array.from({ length: 40 }, (_, number) => pay(number % 20)));
+  assert.deepEqual(sales.slice(0, 20), sales.slice(20));
+  await assert.rejects(pay(0, 11n), { name: "RefusedError", code: "key_reused" });
+
+  const payees = Array.from({ length: 1001 }, () => ({ owner: shop.address, amount: 1n }));
+  assert.equal((await transfers.payout(alice, payees, { key: "wages" })).length, 2);
+  await transfers.refund(shop, sales[0]!, { key: "a", amount: 4n });
+  await assert.rejects(transfers.refund(shop, sales[0]!, { key: "b", amount: 7n }), { code: "refund_exceeds_sale" });
+  await transfers.refund(shop, sales[0]!, { key: "b" });
+  assert.deepEqual(await index.balances(shop.address), new Map([["", 1191n]]));
+  assert.equal(await index.balance(shop.address, { asset: "EUR" }), 0n);
 });
 
 test("the index rounds nothing", PATIENT, async () => {

@@ -16,6 +16,7 @@ from .errors import (
     InvalidPayment,
     MaybeLost,
     MaybePaidEarlier,
+    Refused,
     Rejected,
     RequestError,
     RolledBack,
@@ -28,10 +29,12 @@ from .keys import Ledger, SecretKey, Signer
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
 from .policy import Policy, p256_signer
 from .request import PaymentRequest
+from .transfers import Account, Transfers
 from .webhooks import Event, Webhook, verify_webhook
 
 __all__ = [
     "Absent",
+    "Account",
     "Asset",
     "AsyncClient",
     "BadHead",
@@ -57,6 +60,7 @@ __all__ = [
     "Placement",
     "Policy",
     "Record",
+    "Refused",
     "Rejected",
     "RequestError",
     "RolledBack",
@@ -66,6 +70,7 @@ __all__ = [
     "Status",
     "SweepExpired",
     "TollgateError",
+    "Transfers",
     "Unavailable",
     "Webhook",
     "choose_coins",

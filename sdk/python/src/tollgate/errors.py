@@ -45,7 +45,8 @@ class _Unanswered(TollgateError):
 class InDoubt(_Unanswered):
     """The deadline passed. The payment may have been accepted, or may yet be: submit the same one again.
 
-    Building or signing it again would give it another expiry, and could pay twice.
+    Building or signing it again would give it another expiry, and could pay twice. For a call of `Transfers`, repeat the
+    call with the same key.
 
     `code` is the last reason to retry that a node gave, such as `parent_unseen`, or None if none answered.
     """
@@ -53,6 +54,20 @@ class InDoubt(_Unanswered):
 
 class Unavailable(_Unanswered):
     """The deadline passed on a look-up. `code` is as for `InDoubt`."""
+
+
+class Refused(TollgateError):
+    """The index will not make this transfer, as for `insufficient_funds` or `key_reused`. That does not use up the key.
+
+    `payees_paid` is above zero only for a payout that ran short midway. Fund it, and repeat the call.
+    """
+
+    def __init__(self, code: str, message: str, payees_paid: int = 0) -> None:
+        super().__init__(code, message, payees_paid)
+        self.code, self.message, self.payees_paid = code, message, payees_paid
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code})"
 
 
 class BadHead(TollgateError):

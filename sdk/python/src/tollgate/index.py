@@ -10,13 +10,14 @@ from urllib.parse import urlencode
 
 from ._balancer import USUAL_LINKS, spread
 from ._cached import cached_property
+from ._orders import Order
 from ._settings import Settings, url_of
-from ._transport import Json, Send, Transport
+from ._transport import Json, Send, Transport, unexpected
 from .addresses import parse_address
 from .assets import show
 from .coins import choose_coins
 from .entries import Entry, read_coins
-from .errors import InsufficientFunds, MaybePaidEarlier, RequestError, Unavailable
+from .errors import InsufficientFunds, MaybePaidEarlier, Refused, RequestError, Unavailable
 from .payment import MAX_INPUTS, Coin, Output, Payment
 from .request import PaymentRequest
 from .webhooks import Webhook
@@ -214,6 +215,27 @@ class Index:
         if len(oldest) >= MAX_INPUTS:
             raise RequestError("too many of the coins are older than the index; gather them, and then refund")
         return oldest
+
+    def _next_step(self, order: Order, after: str | None, deadline: float) -> tuple[Json, str | None]:
+        """Waits until the order is paid, or has bodies to sign. `after` carries what the index has said to this call."""
+
+        def ask(send: Send) -> Json:
+            item = order.item | ({"after": after} if after else {})
+            match reply := send("/v1/transfers", {"transfers": [item]}):
+                case {"results": [{"state": "paid" | "sign" | "wait" | "refused"} as result]}:
+                    return dict(result)
+            raise unexpected(reply)
+
+        while True:
+            result = self._transport.persist(ask, Unavailable, deadline - time.monotonic())
+            after = result.get("after", after)
+            if result["state"] == "refused":
+                raise Refused(result["error"]["code"], result["error"]["message"], result["payees_paid"])
+            if result["state"] != "wait":
+                return result, after
+            time.sleep(result["retry_after_ms"] / 1000)
+            if time.monotonic() >= deadline:
+                raise Unavailable(result["reason"])
 
     def set_webhook(self, address: str, url: str, *, secret: str | None = None) -> str:
         """Has the owner's later payments sent to `url`. Returns the secret, which is new unless you give it."""

@@ -1,0 +1,193 @@
+// The index fixes one body for each key, and two copies of a body are one payment. So a transfer only asks, checks,
+// signs and submits. It keeps no state, and may be stopped at any point.
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { ASSET_RULE, isAsset, ofAsset } from "./assets.js";
+import { Client } from "./client.js";
+import { InDoubtError, RefusedError, TollgateError, UnavailableError } from "./errors.js";
+import { check, type Offer, type Order } from "./order.js";
+import { formatAddress, fromHex, toOwner } from "./owners.js";
+import type { Ledger } from "./payment.js";
+import { Policy } from "./policy.js";
+import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
+import type { Signer } from "./signer.js";
+import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
+
+/** It outlasts the wait of an index that has lost its database. */
+const PATIENCE_MS = 60_000;
+/** After these, the index makes another body once it has heard so too. */
+const LOST_A_RACE = ["spent_or_missing", "expired", "maybe_lost"];
+const AFTER_A_RACE_MS = 250;
+const INDEX_WAITS_MS = 10_000;
+
+/** An owner that is a policy, with keys that meet it. */
+export interface Account {
+  readonly policy: Policy;
+  readonly signers: readonly Signer[];
+}
+
+export interface TransferOptions extends CallOptions {
+  /** Text of up to 255 bytes. It belongs to the payer. */
+  key: string;
+  /** By default the founding one. */
+  asset?: string;
+  reference?: string | Uint8Array;
+}
+
+export interface RefundOptions extends Omit<TransferOptions, "reference"> {
+  /** By default all that is left. */
+  amount?: bigint;
+  /** By default the sale's payer, which must then be one plain key. */
+  to?: string;
+}
+
+type Step =
+  | { state: "paid"; payments: string[] }
+  | { state: "sign"; bodies: Offer[] }
+  | { state: "wait"; reason: string; retry_after_ms: number; after?: string }
+  | { state: "refused"; error: { code: string; message: string }; payees_paid: number };
+
+/**
+ * Moves money between owners. Any number of tasks and servers may repeat a call with its key, for 30 days, and it pays once.
+ *
+ * A call resolves once the payment is final. `RefusedError` says why nothing was paid. After any other error, or a crash,
+ * repeat the call with the same key. It throws `InDoubtError` when its signal ends, or after a minute without progress.
+ */
+export class Transfers {
+  readonly #client: Client;
+  readonly #index: Transport;
+  #ledger?: Ledger;
+
+  /** The index's settings are as for `Index`. Its token needs the scopes `pay` and `feed`. */
+  constructor(client = new Client(), index: Settings = {}) {
+    this.#client = client;
+    this.#index = new Transport(resolve(index, INDEX), INDEX_WAITS_MS + ANSWER_WITHIN_MS);
+  }
+
+  /** Pays an address, and gives the payment's ID. */
+  async transfer(from: Signer | Account, to: string, amount: bigint, options: TransferOptions): Promise<string> {
+    return (await this.payout(from, [{ owner: to, amount }], options))[0]!;
+  }
+
+  /** Pays up to 100,000 payees. It gives one ID for each 1,000, in order. */
+  async payout(
+    from: Signer | Account,
+    to: readonly { owner: string; amount: bigint }[],
+    options: TransferOptions,
+  ): Promise<string[]> {
+    if (to.some((it) => "asset" in it && (it.asset ?? "") !== (options.asset ?? "")))
+      throw new TypeError("a payout has one asset, which its options name");
+    const payees = to.map(({ owner, amount }) => ({ owner: toOwner(owner), amount: positive(amount) }));
+    const reference = Buffer.from(options.reference ?? "");
+    const terms = { to: payees.map(describe), reference_hex: reference.toString("hex") };
+    return this.#carryOut(from, { payees, reference, terms }, options);
+  }
+
+  /** Pays back all or part of the payment `sale`, and gives the refund's ID. A sale's refunds never exceed it. */
+  async refund(from: Signer | Account, sale: string, options: RefundOptions): Promise<string> {
+    const [payment, { to, amount }] = [fromHex(sale, 32, "a payment's ID").toString("hex"), options];
+    const payee = {
+      owner: to === undefined ? to : toOwner(to),
+      amount: amount === undefined ? amount : positive(amount),
+    };
+    // A whole ID would not fit.
+    const [reference, terms] = [
+      Buffer.from(`refund:${payment.slice(0, 56)}`),
+      { refund: { payment, ...describe(payee) } },
+    ];
+    return (await this.#carryOut(from, { payees: [payee], reference, terms }, options))[0]!;
+  }
+
+  async #carryOut(
+    from: Signer | Account,
+    what: Pick<Order, "payees" | "reference" | "terms">,
+    { key, asset = "", signal }: RefundOptions,
+  ): Promise<string[]> {
+    const bytes = Buffer.from(key);
+    if (bytes.length === 0 || bytes.length > 255 || bytes.toString() !== key)
+      throw new TypeError("a transfer's key is 1 to 255 bytes of UTF-8");
+    if (!isAsset(asset)) throw new TypeError(ASSET_RULE);
+    const account = "keyName" in from ? { policy: Policy.parse(from.keyName), signers: [from] } : from;
+    const order = { ...what, payer: account.policy.owner, key, asset };
+    const accepted = new Set<string>();
+    for (;;) {
+      const late = new AbortController();
+      const timer = setTimeout(() => late.abort(), PATIENCE_MS);
+      try {
+        const ids = await this.#advance(
+          account,
+          order,
+          accepted,
+          signal ? AbortSignal.any([signal, late.signal]) : late.signal,
+        );
+        if (ids) return ids;
+      } catch (cause) {
+        if (!(cause instanceof UnavailableError || cause instanceof InDoubtError)) throw cause;
+        throw new InDoubtError(`repeat the transfer with the same key: ${cause.message}`, { cause });
+      } finally {
+        clearTimeout(timer);
+      }
+    }
+  }
+
+  /** Resolves once the order is paid, or else with no IDs once a part of it is. */
+  async #advance(
+    { policy, signers }: Account,
+    order: Order,
+    accepted: Set<string>,
+    signal: AbortSignal,
+  ): Promise<string[] | undefined> {
+    const ledger = (this.#ledger ??= await this.#checkedLedger(signal));
+    const item = { from: formatAddress(order.payer), key: order.key, ...ofAsset(order.asset), ...order.terms };
+    for (let after: string | undefined; ;) {
+      const step = await this.#ask({ ...item, after }, signal);
+      if (step.state === "paid") return step.payments;
+      if (step.state === "refused") throw new RefusedError(step.error.code, step.error.message, step.payees_paid);
+      let [pauseMs, why] = [AFTER_A_RACE_MS, "the index has yet to hear of an accepted payment"];
+      if (step.state === "wait") [pauseMs, why, after] = [step.retry_after_ms, step.reason, step.after ?? after];
+      else {
+        const payments = step.bodies.map((offer) => check(order, offer));
+        const signed = await Promise.all(payments.map((it) => it.signWith(ledger, signers, [policy])));
+        const outcomes = await this.#client.submitAll(signed, { signal });
+        const before = accepted.size;
+        for (const [at, outcome] of outcomes.entries()) {
+          if (outcome.status === "accepted") {
+            if (step.bodies[at]!.count === order.payees.length) return [signed[at]!.id];
+            accepted.add(signed[at]!.id);
+          } else if (outcome.status === "rejected" && LOST_A_RACE.includes(outcome.error.code))
+            why = outcome.error.message;
+          else throw outcome.error;
+        }
+        if (accepted.size > before) return undefined;
+      }
+      await sleep(pauseMs, undefined, { signal }).catch(() => Promise.reject(new InDoubtError(why)));
+    }
+  }
+
+  #ask(item: object, signal: AbortSignal): Promise<Step> {
+    return this.#index.persist({ signal }, async (send) => {
+      const step = ((await send("/v1/transfers", { transfers: [item] })) as { results?: Step[] }).results?.[0];
+      if (!step || !["paid", "sign", "wait", "refused"].includes(step.state)) throw misfit();
+      return step;
+    });
+  }
+
+  async #checkedLedger(signal: AbortSignal): Promise<Ledger> {
+    const ledger = await this.#client.ledger({ signal });
+    const about = (await this.#index.persist({ signal }, (send) => send("/v1/index?any_database=true"))) as {
+      ledger: string;
+    };
+    if (about.ledger !== ledger.id) throw new TollgateError(`the index is of another ledger, ${about.ledger}`);
+    return ledger;
+  }
+}
+
+function positive(amount: bigint): bigint {
+  if (typeof amount !== "bigint" || amount <= 0n) throw new TypeError("an amount is a positive bigint, such as 70n");
+  return amount;
+}
+
+function describe({ owner, amount }: Order["payees"][number]) {
+  return { address: owner && formatAddress(owner), amount: amount?.toString() };
+}
