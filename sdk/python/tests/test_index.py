@@ -7,6 +7,7 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -112,11 +113,11 @@ def test_only_a_payment_that_the_ledger_has_is_refunded(
     sale, lost = (Payment.transfer([coin], [Output(shop.public, 30)], reference.encode()) for _ in range(2))
     submit(cluster, sale, payer)
     (paid,) = index.history(shop.address)
-    with pytest.raises(ValueError, match="does not have that payment"):
+    with pytest.raises(ValueError, match="no such payment"):
         index.refund(replace(paid, id=lost.id, coins=lost.coins))
     # A payment that was lost and then accepted again has another timestamp.
     for shift_us in (-1, 0, 1):
-        assert index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us)).outputs[0].amount == 30
+        assert index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us), 10).outputs[0].amount == 10
 
 
 def test_an_index_that_began_from_an_export_never_says_unpaid(
@@ -143,29 +144,22 @@ def test_a_history_asks_for_the_whole_past(index: Index, monkeypatch: pytest.Mon
     assert set(starts) == {"0"}
 
 
-def test_nothing_is_refunded_while_a_lost_refund_can_return(
-    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(
+    ("result", "error"),
+    [
+        ({"state": "wait", "reason": "a restore", "retry_after_ms": 20}, Unavailable),
+        ({"state": "refused", "error": {"code": "refund_unknown", "message": "a restore"}, "payees_paid": 0}, ValueError),
+    ],
+)
+def test_nothing_is_refunded_while_a_lost_refund_can_return_or_may_be_covered(
+    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch, result: object, error: type[Exception]
 ) -> None:
     buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
-    (paid,), read, restore = index.history(shop.address), httpx.Response.json, {"lost_until_us": 2**62}
-    monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | restore)
-    with pytest.raises(Unavailable, match="could be sent again"):
-        index.refund(paid)
-    restore["lost_until_us"] = paid.timestamp_us
-    assert index.refund(paid).outputs[0].amount == 30
-
-
-def test_a_refund_that_a_cover_may_have_paid_is_not_made_again(
-    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
-    (paid,), read, restore = index.history(shop.address), httpx.Response.json, {"lost_until_us": 1}
-    restore["covered_until_us"] = paid.timestamp_us - 1
-    monkeypatch.setattr(httpx.Response, "json", lambda response: read(response) | restore)
-    assert index.refund(paid, to=SecretKey.generate().address).outputs[0].amount == 30
-    restore["covered_until_us"] = paid.timestamp_us
-    with pytest.raises(ValueError, match="may be a refund"):
-        index.refund(paid)
+    (paid,) = index.history(shop.address)
+    reply = httpx.Response(200, json={"results": [result]})
+    monkeypatch.setattr(httpx.Client, "request", lambda *_, **__: reply)
+    with Index(cluster.index_url, ca=cluster.admin / "ca.pem", deadline_s=1) as hasty, pytest.raises(error, match="a restore"):
+        hasty.refund(paid)
 
 
 def test_a_captured_hold_is_refunded_only_to_a_payee_that_is_named(cluster: Cluster, index: Index) -> None:
@@ -176,7 +170,7 @@ def test_a_captured_hold_is_refunded_only_to_a_payee_that_is_named(cluster: Clus
         capture = Payment.transfer(held.coins, [Output(shop.public, 45)])
         client.submit(capture.sign(client.ledger, shop, policies=[hold]))
     (paid,) = index.history(shop.address)
-    with pytest.raises(ValueError, match="came from a policy"):
+    with pytest.raises(ValueError, match="no one plain payer"):
         index.refund(paid)
     submit(cluster, index.refund(paid, to=buyer.address), shop)
     assert index.balance(buyer.address) == 45
@@ -188,7 +182,7 @@ def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> Non
     buy(cluster, payer, shop, 30, "order")
     # Unrelated payments of two shards may have their timestamps in either order.
     paid, minted = sorted(index.history(shop.address), key=lambda entry: entry.received)
-    with pytest.raises(ValueError, match="no single payer"):
+    with pytest.raises(ValueError, match="no one plain payer"):
         index.refund(minted)
 
     submit(cluster, index.refund(paid, 10), shop)
@@ -201,19 +195,19 @@ def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> Non
 
 
 @pytest.mark.parametrize("is_spent", [False, True])
-def test_two_refunds_that_are_made_at_once_are_rivals(cluster: Cluster, index: Index, is_spent: bool) -> None:
+def test_of_two_refunds_that_are_made_at_once_only_one_is_paid(cluster: Cluster, index: Index, is_spent: bool) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     sale = buy(cluster, payer, shop, 30, "order")
     (paid,) = index.history(shop.address)
     cluster.mint(shop, 1, 20, 21)
     if is_spent:
         submit(cluster, Payment.transfer(sale.coins, [Output(SecretKey.generate().public, 30)]), shop)
-    first, second = index.refund(paid, 20), index.refund(paid, 21)
-    submit(cluster, first, shop)
-    with pytest.raises(Rejected):
-        submit(cluster, second, shop)
-    with pytest.raises(ValueError, match="^10 of that payment is left"):
-        index.refund(paid, 21)
+    first = index.refund(paid, 20)
+    with ThreadPoolExecutor() as pool:
+        second = pool.submit(index.refund, paid, 21)
+        submit(cluster, first, shop)
+        with pytest.raises(ValueError, match="^10 of that payment is left"):
+            second.result()
 
 
 def test_a_wallets_receipt_is_not_refunded(cluster: Cluster, index: Index) -> None:

@@ -3,8 +3,10 @@
 import math
 import os
 import re
+import secrets
 import time
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Self
 from urllib.parse import urlencode
 
@@ -50,7 +52,7 @@ class Index:
         )
         order = list(map(url_of, spread(settings.endpoints)))
         self._transport = Transport(order, settings, deadline_s, _POLL_S + _ANSWER_S, USUAL_LINKS)
-        self._poll_s = min(_POLL_S, deadline_s / 2)
+        self._deadline_s, self._poll_s = deadline_s, min(_POLL_S, deadline_s / 2)
 
     def __enter__(self) -> Self:
         return self
@@ -100,21 +102,9 @@ class Index:
 
         An index that began from an export raises `RequestError`, unless `since` is later than that.
         """
-        return self._entries(address, since or 0, before, reference, newest_first, asset)
-
-    def _entries(
-        self,
-        address: str,
-        since: str | int | None = None,
-        before: str | int | None = None,
-        reference: bytes | None = None,
-        newest_first: bool = False,
-        asset: str = "",
-    ) -> Iterator[Entry]:
-        """Without `since`, they begin where the index does."""
         query = {
             "asset": asset,
-            "from": since,
+            "from": since or 0,
             "to": before,
             "reference_hex": None if reference is None else reference.hex(),
             "order": "newest" if newest_first else "oldest",
@@ -154,67 +144,30 @@ class Index:
     def refund(
         self, paid: Entry, amount: int | None = None, *, to: str | None = None, expiry: int | None = None
     ) -> Payment:
-        """The transfer that pays back `amount`, or else all that has yet to be refunded. Sign it and submit it.
+        """The transfer that pays back `amount`, or else all that has yet to be refunded. `Transfers.refund` is simpler.
+
+        Sign it and submit it within 15 s. Until it has expired, its amount counts as refunded, and other refunds may wait
+        for it. After `Rejected`, call this again. It expires by `expiry`, if that is sooner.
 
         It goes to `to`, or else to the payer, which must then be one plain key and no policy such as a hold.
-        Raises `ValueError` if the accepted refunds and this one would exceed the payment.
-        Two refunds that are made before either is accepted spend a common coin, so one is rejected.
-        After `Rejected`, call this again. After a restore, it raises `Unavailable` while a lost refund could return,
-        and `ValueError` if the payment is older than a cover, which earlier releases could make.
+        Raises `ValueError` if the index refuses, as when the accepted refunds and this one would exceed the payment.
+        After a restore, it raises `Unavailable` while a lost refund could return.
         """
         # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
         is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
         if paid.change or not paid.received or is_moved:
             raise ValueError("that payment is not from others to this address")
-        # The coins are read first, so a refund that is accepted after the count below has spent one of the anchors.
-        coins = self.coins(paid.address)
-        anchors = self._anchors(paid, coins)
-        # A whole ID would not fit.
-        reference, left = f"refund:{paid.id[:56]}", paid.received
-        for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
-            if int(page["start_us"]) > paid.timestamp_us:
-                raise RequestError("the index began after that payment, so it may lack its refunds")
-            if int(page["complete_until_us"]) < (until_us := int(page.get("lost_until_us", 0))):
-                why = (
-                    f"a restore may have lost a refund, which could be sent again until timestamp {until_us}"
-                )
-                raise Unavailable(why, "just_restored")
-            if paid.timestamp_us <= int(page.get("covered_until_us", until_us)):
-                raise ValueError("a restore has covered a coin that may be a refund of that payment")
-            left -= sum(int(earlier["sent"]) for earlier in page["payments"])
-        if not self._has(paid):
-            raise ValueError("the ledger does not have that payment; a restore may have lost it")
-        amount = left if amount is None else amount
-        if not 0 < amount <= left:
-            raise ValueError(f"{max(left, 0)} of that payment is left to refund")
-        if to is None and (to := self._get(paid.address, "payer", {"payment": paid.id})["payer"]) is None:
-            raise ValueError(
-                "the payment has no single payer, or came from a policy, so say `to` whom the refund goes"
-            )
-        payee = Output.to(to, amount)
-        inputs = list(anchors)
-        if (missing := amount - sum(coin.amount for coin in anchors)) > 0:
-            inputs += choose_coins(set(coins) - anchors, missing)
-        kept = sum(coin.amount for coin in inputs) - amount
-        change = [Output.to(paid.address, kept)] if kept else []
-        return Payment.transfer(inputs, [payee, *change], reference.encode(), expiry=expiry)
-
-    def _anchors(self, paid: Entry, coins: list[Coin]) -> set[Coin]:
-        """Every refund spends the payment's first coin, or once that is spent the owner's oldest, as the wallet's do.
-
-        An index that began from an export cannot tell which of that export's coins is the oldest, so it gives them all.
-        """
-        oldest = set(coins)
-        if paid.coins[0] in oldest:
-            return {paid.coins[0]}
-        for entry in self._entries(paid.address, newest_first=True):
-            for coin in reversed(entry.coins):
-                if len(oldest) <= 1:
-                    return oldest
-                oldest.discard(coin)
-        if len(oldest) >= MAX_INPUTS:
-            raise RequestError("too many of the coins are older than the index; gather them, and then refund")
-        return oldest
+        order = Order.of_refund(paid.address, paid.id, amount, to, secrets.token_hex(16), paid.asset)
+        try:
+            offer = self._next_step(order, None, time.monotonic() + self._deadline_s)[0]["bodies"][0]
+        except Refused as refusal:
+            error = {"insufficient_funds": InsufficientFunds, "before_start": RequestError}.get(refusal.code, ValueError)
+            raise error(refusal.message) from refusal
+        if not offer["count"]:
+            raise InsufficientFunds("that takes too many coins, which `Transfers.refund` would merge")
+        # Without its key it suits a cluster of any format. It has the body's inputs, so the index counts it as that body.
+        body = order.check(offer)
+        return replace(body, key=None, expiry=min(body.expiry, expiry or body.expiry))
 
     def _next_step(self, order: Order, after: str | None, deadline: float) -> tuple[Json, str | None]:
         """Waits until the order is paid, or has bodies to sign. `after` carries what the index has said to this call."""
@@ -260,15 +213,6 @@ class Index:
             return send(f"{path}{rest}?revision={revision}", body, method)
 
         return self._transport.persist(attempt, Unavailable)
-
-    def _has(self, paid: Entry) -> bool:
-        """It looks at the entry's time first. A payment that was lost and accepted again has another."""
-        address, time_us, reference = paid.address, paid.timestamp_us, paid.reference or None
-        later = self._entries(address, since=time_us, reference=reference)
-        earlier = self._entries(address, before=time_us, reference=reference, newest_first=True)
-        return any(
-            (it.id, it.received) == (paid.id, paid.received) for part in (later, earlier) for it in part
-        )
 
     def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
         query = query | {"limit": _PAGE}

@@ -46,11 +46,14 @@ async fn lose_the_disk(old: &mut TestCluster, wallets: &[&str]) -> TestCluster {
 async fn no_copy_makes_a_refund_again_while_a_lost_one_can_return() {
     let mut old = TestCluster::start_as(spec(1)).await.with_index();
     let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&old, name));
-    let refund = format!("refund {}", &bob.pay(&shop.address("address"), 250)[0][..64]);
+    let ([sale, _], bob) = (bob.pay(&shop.address("address"), 250), bob.address("address"));
+    let refund = format!("refund {}", &sale[..64]);
     shop.copy("backup", "");
     stop_archiving(&mut old).await;
     let shop = WalletCli { cluster: &old, name: "shop" };
-    let id = shop.run(&refund)["id"].as_str().unwrap().to_owned();
+    // `refund` would give it an expiry that the restore might outlast.
+    let lasting = format!("pay {bob} 250 --reference refund:{}", &sale[..56]);
+    let id = shop.run(&lasting)["id"].as_str().unwrap().to_owned();
     let saved = hex::decode(shop.run(&format!("lookup {id} --full"))["encoded"].as_str().unwrap()).unwrap();
 
     let new = lose_the_disk(&mut old, &["shop", "backup"]).await;

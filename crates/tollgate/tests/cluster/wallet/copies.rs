@@ -270,6 +270,8 @@ async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
         .sign(&Draft { outputs: vec![to(&shop.key(), 5); 2], ..cluster.draft(&cluster.coins(1).await) });
     cluster.via(0).submit(&sale).await.unwrap();
     let (till, id) = (shop.copy("till", ""), sale.id());
+    // It sees the coins before the refunds can spend them, or it would refuse for that reason.
+    till.run("balance --deadline 90");
     shop.run(&format!("refund {id} 5"));
     shop.run(&format!("receive {id}:0 5"));
     shop.refuses(&format!("receive {id}:1 5"), "refunds have left 0");

@@ -8,7 +8,7 @@ use tollgate_payment::{
     Amount, Asset, CoinId, InvalidPayment, LedgerId, MAX_INPUTS, PaymentId, PublicKey, SignError,
 };
 
-use crate::Error;
+use crate::{Error, TransferError};
 
 pub(super) const NAME_AN_INDEX: &str = "the wallet needs `tollgate index`, named by --index or TOLLGATE_INDEX, and a token with the `feed` scope";
 
@@ -150,6 +150,10 @@ pub enum WalletError {
     NoOnePayer,
     #[error("{left} of that payment is left to refund")]
     RefundTooLarge { left: u64 },
+    #[error("the index has not allowed the refund in time; nothing was paid, so repeat the command: {0}")]
+    RefundWaits(String),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
     #[error(transparent)]
     Invalid(#[from] InvalidPayment),
     #[error(transparent)]

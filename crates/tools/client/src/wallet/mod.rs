@@ -369,11 +369,11 @@ impl Wallet {
     /// A new payment that expires at once probably got its expiry from a slow clock. The client has corrected for that,
     /// so the payment is signed once more.
     async fn send(&mut self, draft: Draft, cosigner: Option<Cosigner<'_>>) -> Result<Payment, WalletError> {
-        match self.sign_and_send(draft.clone(), cosigner).await {
+        match self.sign_and_send(draft.clone().expiring(self.client.expiry().await?), cosigner).await {
             Err(WalletError::Expired(_) | WalletError::Lost(_))
                 if draft.inputs.iter().all(|input| self.coins().contains(input)) =>
             {
-                self.sign_and_send(draft, cosigner).await
+                self.sign_and_send(draft.expiring(self.client.expiry().await?), cosigner).await
             }
             outcome => outcome,
         }
@@ -384,7 +384,6 @@ impl Wallet {
         draft: Draft,
         cosigner: Option<Cosigner<'_>>,
     ) -> Result<Payment, WalletError> {
-        let draft = draft.expiring(self.client.expiry().await?);
         let signed = match cosigner {
             Some(Cosigner::Key(key)) => draft.seal()?.sign(&self.ledger, &[&self.key, key])?,
             Some(Cosigner::Issuer(issuer)) => {

@@ -3,7 +3,7 @@
 //! A copy learns from the index that the thing is still to do, and makes a payment that spends an *anchor*. That is a coin
 //! which all copies choose alike, and which stays the anchor for as long as it is unspent. So if another copy has done the
 //! same since, the two payments are rivals, and the ledger accepts only one. The loser asks again. For a request, an old
-//! answer of the index therefore does too. Python's `Index.refund` chooses the same anchor as a wallet's refund.
+//! answer of the index therefore does too.
 //!
 //! journal/decisions/once-in-the-wallet.md has the argument, and the other designs.
 

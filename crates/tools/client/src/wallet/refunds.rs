@@ -1,14 +1,19 @@
 //! Paying back a payment. A refund's reference names the payment, so the ledger says how much has been refunded, whichever
 //! copy of the wallet did it.
+//!
+//! Other programs refund by [`Transfers`], so the index must count a refund from before it is signed. The wallet therefore asks
+//! it for a body, and submits a *stand-in*: the same refund without the key, which also spends the [anchor](super::once). It has
+//! all the body's inputs and no later expiry, so the index counts the body for as long as the stand-in can be accepted.
 
 use tokio::time::Instant;
-use tollgate_payment::{Address, Amount, Payment, PaymentId};
+use tollgate_payment::{Address, Amount, Draft, Input, InvalidPayment, Output, Payment, PaymentId};
 
 use super::invoices::Offer;
-use super::once::in_time;
-use super::{Wallet, WalletError, WalletEvent};
-use crate::FoundPayment;
+use super::once::{in_time, unless_beaten};
+use super::{Wallet, WalletError, WalletEvent, selection};
 use crate::index::{Extent, refund_reference};
+use crate::transfers::{Body, Order, Step};
+use crate::{Details, FoundPayment, Refund, TransferError, Transfers};
 
 impl Wallet {
     /// Pays back `amount`, or else all that has yet to be refunded. It goes to `to`, or else to the
@@ -33,7 +38,7 @@ impl Wallet {
             .coins()
             .find(|it| (it.owner, it.asset) == (self.owner(), self.asset))
             .map(|it| it.coin);
-        let (reference, deadline) = (refund_reference(id), self.deadline());
+        let (reference, deadline, call) = (refund_reference(id), self.deadline(), rand::random::<u128>());
         loop {
             in_time(deadline)?;
             let extent = self.catch_up_with_refunds(Some(timestamp_us), deadline).await?;
@@ -45,10 +50,73 @@ impl Wallet {
                 return Err(WalletError::JustRestored);
             }
             let anchor = self.holdings.books.refund_anchor(first_coin, self.owner());
-            if let Some(refund) = self.pay_from_anchor(anchor, payee, &reference, deadline).await? {
+            // The index refunds no sale that paid only invoices' keys.
+            let made = match first_coin {
+                Some(_) => self.refund_by_stand_in(id, payee, call, anchor, deadline).await?,
+                None => self.pay_from_anchor(anchor, payee, &reference, deadline).await?,
+            };
+            if let Some(refund) = made {
                 return Ok(refund);
             }
         }
+    }
+
+    /// `None` means that it must catch up and decide again.
+    async fn refund_by_stand_in(
+        &mut self,
+        sale: PaymentId,
+        payee: Output,
+        call: u128,
+        anchor: Option<Input>,
+        deadline: Instant,
+    ) -> Result<Option<Payment>, WalletError> {
+        let (coins, _) = selection::choose_with(anchor, self.coins(), payee.amount.get().into())?;
+        if self.move_to_main_key(&coins, deadline).await? {
+            return Ok(None);
+        }
+        let Some(body) = self.body_of_refund(sale, payee, call, deadline).await? else { return Ok(None) };
+        let mut inputs = Vec::from_iter(body.inputs());
+        inputs.extend(anchor.filter(|it| !inputs.contains(it)));
+        let kept = u64::try_from(selection::total(&inputs)).map_err(|_| InvalidPayment::Overflow)? - payee.amount.get();
+        let change = Amount::new(kept).map(|amount| self.output(self.owner(), amount));
+        let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
+        let expiry = body.expiry().min(self.client.expiry().await?);
+        match self.sign_and_send(Draft { reference: body.reference().into(), expiry, ..draft }, None).await {
+            Err(WalletError::Expired(_) | WalletError::Lost(_)) => Ok(None),
+            outcome => unless_beaten(outcome),
+        }
+    }
+
+    /// One call gets one body for each amount, so that it does not wait for its own. `None` if the ledger has changed.
+    async fn body_of_refund(
+        &mut self,
+        sale: PaymentId,
+        payee: Output,
+        call: u128,
+        deadline: Instant,
+    ) -> Result<Option<Payment>, WalletError> {
+        let refund = Refund { sale, amount: Some(payee.amount), to: Some(Address(payee.owner)) };
+        let details = Details { asset: self.asset, ..format!("{call:x} {}", payee.amount).into() };
+        let mut order = Order::refund(Address(self.owner()), refund, details)?;
+        let transfers = Transfers::new(self.client.clone(), self.index(deadline).await?);
+        let bodies = match transfers.next_step(&mut order, deadline).await {
+            Ok(Step::Sign(bodies)) => bodies,
+            Ok(Step::Paid(_)) => return Err(TransferError::WrongBody.into()),
+            Err(TransferError::Refused { code, .. }) if code == "refund_exceeds_sale" => return Ok(None),
+            Err(TransferError::InDoubt(why)) => return Err(WalletError::RefundWaits(why)),
+            Err(error) => return Err(error.into()),
+        };
+        for Body { payment, is_whole } in bodies {
+            // A coin that came after the search can still be received.
+            let unseen = Vec::from_iter(payment.inputs().filter(|it| !self.coins().contains(it)).map(|it| it.coin));
+            self.holdings.found.extend(unseen);
+            if is_whole {
+                return Ok(Some(payment));
+            }
+            // It only merges the key's coins, and the next search shows whether it has.
+            _ = self.client.submit(&payment.sign(&self.ledger, &[&self.key])?).await;
+        }
+        Ok(None)
     }
 
     /// The payment's other coins that were received use up what its refunds leave.

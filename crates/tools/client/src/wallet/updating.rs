@@ -160,7 +160,7 @@ impl Wallet {
         }
     }
 
-    async fn index(&self, deadline: Instant) -> Result<Index, WalletError> {
+    pub(super) async fn index(&self, deadline: Instant) -> Result<Index, WalletError> {
         let index = self.index.clone().ok_or_else(|| WalletError::NotKnown("it has no index".into()))?;
         let index = index.with_deadline(deadline - Instant::now());
         within(deadline, index.check_ledger(self.ledger.id)).await.map(|()| index)

@@ -3,9 +3,10 @@
 use std::path::Path as Folder;
 
 use axum::extract::{Path, Query, State};
-use axum::{Json, Router, http::StatusCode, routing::get};
+use axum::{Json, Router, http::StatusCode, routing::get, routing::post};
 use serde_json::{Value, json};
-use tollgate_client::index::Index;
+use sha2::{Digest, Sha256};
+use tollgate_client::index::{Index, refund_reference};
 use tollgate_client::wallet::{Wallet, WalletError};
 
 use super::*;
@@ -15,10 +16,36 @@ impl StubCluster {
         let (endpoint, listener) = listen().await;
         let routes = Router::new()
             .route("/v1/index", get(async || Json(json!({ "ledger": ledger().id }))))
-            .route("/v1/owners/{owner}/{route}", get(answer));
+            .route("/v1/owners/{owner}/{route}", get(answer))
+            .route("/v1/transfers", post(refund));
         tokio::spawn(axum::serve(listener, routes.with_state(self.0.clone())).into_future());
         Wallet::open(folder, client, Some(Index::new(endpoint).unwrap())).await
     }
+}
+
+/// It allows every refund, from the owner's largest coins.
+async fn refund(State(ledger): State<Arc<Mutex<StubLedger>>>, Json(request): Json<Value>) -> Json<Value> {
+    let (ledger, item) = (ledger.lock(), &request["transfers"][0]);
+    let text = |field| item.pointer(field).unwrap().as_str().unwrap();
+    let [Address(owner), Address(payee)] = ["/from", "/refund/address"].map(|it| text(it).parse().unwrap());
+    let mut inputs = Vec::from_iter(ledger.unspent.iter().filter(|it| it.1.owner == owner).map(|(id, it)| it.at(*id)));
+    let amount: u64 = text("/refund/amount").parse().unwrap();
+    inputs.sort_by_key(|it| std::cmp::Reverse((it.amount, it.coin)));
+    let mut taken = 0;
+    inputs.retain(|it| {
+ let is_needed = taken < amount;
+ taken += it.amount.get();
+ is_needed });
+    let kept = Amount::new(inputs.iter().map(|it| it.amount.get()).sum::<u64>() - amount);
+    let outputs = [output(payee, amount)].into_iter().chain(kept.map(|it| Output::new(owner, it))).collect();
+    let key = Sha256::digest(["tollgate/transfer/v1\0\0\0\0", text("/key")].concat());
+    let draft = Draft {
+        reference: refund_reference(text("/refund/payment").parse().unwrap()).into(),
+        key: TransferKey::new(key[..16].try_into().unwrap()),
+        ..Draft::transfer(inputs, outputs)
+    };
+    let body = json!({ "body": hex::encode(draft.encode().unwrap()), "first": 0, "count": 1 });
+    Json(json!({ "results": [{ "state": "sign", "bodies": [body] }] }))
 }
 
 async fn answer(
