@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 
+import pytest
 from conftest import BINARY, ROOT, up
 
 
@@ -15,8 +16,9 @@ def examples(language: str) -> str:
     return "\n".join(blocks)
 
 
-def test_the_shop_is_short() -> None:
-    section = (ROOT / "docs/guide.md").read_text().split("## A shop\n")[1]
+@pytest.mark.parametrize("heading", ["A custodial back end", "A shop"])
+def test_an_example_is_short(heading: str) -> None:
+    section = (ROOT / "docs/guide.md").read_text().split(f"## {heading}\n")[1]
     assert len(section.split("```")[1].splitlines()[1:]) < 40
 
 

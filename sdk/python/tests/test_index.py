@@ -7,7 +7,6 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -117,7 +116,9 @@ def test_only_a_payment_that_the_ledger_has_is_refunded(
         index.refund(replace(paid, id=lost.id, coins=lost.coins))
     # A payment that was lost and then accepted again has another timestamp.
     for shift_us in (-1, 0, 1):
-        assert index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us), 10).outputs[0].amount == 10
+        assert (
+            index.refund(replace(paid, timestamp_us=paid.timestamp_us + shift_us), 10).outputs[0].amount == 10
+        )
 
 
 def test_an_index_that_began_from_an_export_never_says_unpaid(
@@ -148,7 +149,14 @@ def test_a_history_asks_for_the_whole_past(index: Index, monkeypatch: pytest.Mon
     ("result", "error"),
     [
         ({"state": "wait", "reason": "a restore", "retry_after_ms": 20}, Unavailable),
-        ({"state": "refused", "error": {"code": "refund_unknown", "message": "a restore"}, "payees_paid": 0}, ValueError),
+        (
+            {
+                "state": "refused",
+                "error": {"code": "refund_unknown", "message": "a restore"},
+                "payees_paid": 0,
+            },
+            ValueError,
+        ),
     ],
 )
 def test_nothing_is_refunded_while_a_lost_refund_can_return_or_may_be_covered(
@@ -158,7 +166,10 @@ def test_nothing_is_refunded_while_a_lost_refund_can_return_or_may_be_covered(
     (paid,) = index.history(shop.address)
     reply = httpx.Response(200, json={"results": [result]})
     monkeypatch.setattr(httpx.Client, "request", lambda *_, **__: reply)
-    with Index(cluster.index_url, ca=cluster.admin / "ca.pem", deadline_s=1) as hasty, pytest.raises(error, match="a restore"):
+    with (
+        Index(cluster.index_url, ca=cluster.admin / "ca.pem", deadline_s=1) as hasty,
+        pytest.raises(error, match="a restore"),
+    ):
         hasty.refund(paid)
 
 
@@ -195,7 +206,9 @@ def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> Non
 
 
 @pytest.mark.parametrize("is_spent", [False, True])
-def test_of_two_refunds_that_are_made_at_once_only_one_is_paid(cluster: Cluster, index: Index, is_spent: bool) -> None:
+def test_of_two_refunds_that_are_made_at_once_only_one_is_paid(
+    cluster: Cluster, index: Index, is_spent: bool
+) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     sale = buy(cluster, payer, shop, 30, "order")
     (paid,) = index.history(shop.address)

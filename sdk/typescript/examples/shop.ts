@@ -1,6 +1,6 @@
 // Mints a coin for Alice, pays a shop's invoice with it, and has the shop wait for the money.
 
-import { Client, Index, Payment, payRequest, SecretKey } from "tollgate-ledger";
+import { Client, Index, Payment, SecretKey, Transfers } from "tollgate-ledger";
 
 const [client, index] = [new Client(), new Index()];
 const issuer = await SecretKey.load(process.argv[2] ?? "tollgate-data/admin/issuer.key");
@@ -10,11 +10,11 @@ const mint = Payment.mint([{ owner: alice.address, amount: 100n }], { expiry: cl
 await client.submit(mint.sign(ledger, issuer));
 
 const invoice = { ledger: ledger.id, address: shop.address, amount: 70n, reference: "order-42" };
-const coins = await index.coinsFor(alice.address, invoice.amount);
-const payment = payRequest(invoice, ledger, coins, { changeTo: alice.address, expiry: client.expiry() });
-const signed = payment.sign(ledger, alice);
-// A real payer saves signed.encoded here, and submits it again after an InDoubtError or a crash.
-await client.submit(signed);
+// After an error or a crash, a real payer repeats this call with the same key.
+await new Transfers(client).transfer(alice, invoice.address, invoice.amount, {
+  key: "shop order-42",
+  reference: invoice.reference,
+});
 
 const paid = await index.waitForInvoice(invoice);
 console.log(`The shop got ${paid.received} and Alice has ${await index.balance(alice.address)}`);

@@ -1,7 +1,13 @@
-//! The Rust example of docs/guide.md.
+//! The Rust examples of docs/guide.md.
 
-use tollgate_client::{Client, Endpoint};
-use tollgate_payment::{Draft, Output, SecretKey};
+use tollgate_client::{Account, Client, Endpoint, Transfers, index::Index};
+use tollgate_payment::{Address, Draft, Output, SecretKey};
+
+pub async fn pay_rent(node: &str, index: &str, tenant: SecretKey, landlord: Address) -> anyhow::Result<()> {
+    let transfers = Transfers::new(Client::new([Endpoint::new(node)?])?, Index::new(Endpoint::new(index)?)?);
+    transfers.transfer(&Account::from(tenant), landlord, "250".parse()?, "rent 2030-01").await?;
+    Ok(())
+}
 
 pub async fn gather(url: &str, issuer: SecretKey, merchant: SecretKey) -> anyhow::Result<()> {
     let client = Client::new([Endpoint::new(url)?])?;
@@ -18,11 +24,14 @@ pub async fn gather(url: &str, issuer: SecretKey, merchant: SecretKey) -> anyhow
 }
 
 #[tokio::test]
-async fn the_example_is_that_of_the_guide_and_works() {
-    let example = include_str!("../../../../docs/guide.md").split("```rust\n").nth(1).unwrap();
-    assert!(include_str!("guide.rs").contains(example.split("```").next().unwrap()));
+async fn the_examples_are_those_of_the_guide_and_work() {
+    for example in include_str!("../../../../docs/guide.md").split("```rust\n").skip(1) {
+        assert!(include_str!("guide.rs").contains(example.split("```").next().unwrap()));
+    }
 
-    let cluster = crate::support::TestCluster::start().await;
-    let (issuer, merchant) = (cluster.issuer.clone(), cluster.alice.clone());
-    gather(cluster.endpoints[0].url(), issuer, merchant).await.unwrap();
+    let cluster = crate::support::TestCluster::start().await.with_index();
+    let (node, issuer, merchant) =
+        (cluster.endpoints[0].url(), cluster.issuer.clone(), cluster.alice.clone());
+    gather(node, issuer.clone(), merchant.clone()).await.unwrap();
+    pay_rent(node, &cluster.local.index_url(), merchant, Address(issuer.public())).await.unwrap();
 }

@@ -26,13 +26,9 @@ func main() {
 	}
 
 	invoice := tollgate.PaymentRequest{Ledger: ledger.ID, Payee: shop.Owner(), Amount: 70, Reference: "order-42"}
-	coins := must(index.CoinsFor(ctx, alice.Owner(), invoice.Amount))
-	draft := must(invoice.Pay(ledger, coins, alice.Owner(), client.Expiry(5*time.Minute)))
-	payment := must(draft.Sign(ledger, alice))
-	// A real payer saves payment.Bytes() here, and submits them again after tollgate.ErrInDoubt or a crash.
-	if err := client.Submit(ctx, payment); err != nil {
-		log.Fatal(err)
-	}
+	// After an error or a crash, a real payer repeats this call with the same key.
+	details := tollgate.Details{Key: "shop order-42", Reference: []byte(invoice.Reference)}
+	must(tollgate.NewTransfers(client, index).Transfer(ctx, must(tollgate.AccountOf(alice)), invoice.Payee, invoice.Amount, details))
 
 	fmt.Println("The shop got", must(index.WaitForInvoice(ctx, invoice)).Received, "and Alice has", must(index.Balance(ctx, alice.Owner())))
 }

@@ -17,10 +17,9 @@ from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport, unexpected
 from .addresses import parse_address
 from .assets import show
-from .coins import choose_coins
 from .entries import Entry, read_coins
 from .errors import InsufficientFunds, MaybePaidEarlier, Refused, RequestError, Unavailable
-from .payment import MAX_INPUTS, Coin, Output, Payment
+from .payment import Coin, Payment
 from .request import PaymentRequest
 from .webhooks import Webhook
 
@@ -161,7 +160,9 @@ class Index:
         try:
             offer = self._next_step(order, None, time.monotonic() + self._deadline_s)[0]["bodies"][0]
         except Refused as refusal:
-            error = {"insufficient_funds": InsufficientFunds, "before_start": RequestError}.get(refusal.code, ValueError)
+            error = {"insufficient_funds": InsufficientFunds, "before_start": RequestError}.get(
+                refusal.code, ValueError
+            )
             raise error(refusal.message) from refusal
         if not offer["count"]:
             raise InsufficientFunds("that takes too many coins, which `Transfers.refund` would merge")

@@ -1,9 +1,12 @@
 //! Copies and backups of one wallet refund, pay a request and take an invoice only once between them.
 
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
+use futures::{FutureExt, future::BoxFuture};
 use serde_json::json;
-use tollgate_payment::{Draft, Input};
+use tollgate_client::{Account, Endpoint, KeyError, Message, Refund, SigningKey, Transfers, index::Index};
+use tollgate_payment::{Amount, Draft, Input, Signer};
 
 use super::*;
 use crate::support::to;
@@ -101,6 +104,39 @@ async fn two_copies_that_refund_at_once_do_not_exceed_the_payment() {
     for (sale, amount) in sales.iter().zip([200, 202]) {
         let refund = |amount| format!("refund {} {amount}", &sale[..64]);
         one_wins([(&shop, refund(amount)), (&till, refund(amount + 1))], "of that payment is left");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_and_a_transfer_that_refund_at_once_do_not_exceed_the_payment() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let sale = bob.pay(&shop.address("address"), 250)[0][..64].parse().unwrap();
+    // The transfer's coin fits exactly, so it is not the wallet's anchor.
+    shop.run("mint 200");
+    let index = Index::new(Endpoint::new(&cluster.local.index_url()).unwrap()).unwrap();
+    let transfers = Transfers::new(cluster.via(0).clone(), index).with_deadline(crate::support::PATIENCE);
+
+    let key = Stalling(shop.key(), Default::default());
+    let (is_asked, account) = (key.1.clone(), Account::of(key).unwrap());
+    let refund = Refund { sale, amount: Amount::new(200), to: None };
+    let by_transfer = tokio::spawn(async move { transfers.refund(&account, refund, "a").await.is_ok() });
+    is_asked.notified().await;
+    let by_wallet = shop.command(&format!("refund {sale} 201 --deadline 90")).output().unwrap();
+    assert_ne!(by_transfer.await.unwrap(), by_wallet.status.success(), "{by_wallet:?}");
+}
+
+/// It says when it is asked to sign, and takes its time.
+struct Stalling(SecretKey, std::sync::Arc<tokio::sync::Notify>);
+
+impl SigningKey for Stalling {
+    fn key_name(&self) -> Signer {
+        self.0.key_name()
+    }
+
+    fn sign_message(&self, message: Message) -> BoxFuture<'_, Result<Vec<u8>, KeyError>> {
+        self.1.notify_one();
+        Box::pin(tokio::time::sleep(Duration::from_secs(5)).then(move |()| self.0.sign_message(message)))
     }
 }
 

@@ -77,7 +77,8 @@ impl Wallet {
         let Some(body) = self.body_of_refund(sale, payee, call, deadline).await? else { return Ok(None) };
         let mut inputs = Vec::from_iter(body.inputs());
         inputs.extend(anchor.filter(|it| !inputs.contains(it)));
-        let kept = u64::try_from(selection::total(&inputs)).map_err(|_| InvalidPayment::Overflow)? - payee.amount.get();
+        let kept = u64::try_from(selection::total(&inputs)).map_err(|_| InvalidPayment::Overflow)?
+            - payee.amount.get();
         let change = Amount::new(kept).map(|amount| self.output(self.owner(), amount));
         let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
         let expiry = body.expiry().min(self.client.expiry().await?);
@@ -108,7 +109,8 @@ impl Wallet {
         };
         for Body { payment, is_whole } in bodies {
             // A coin that came after the search can still be received.
-            let unseen = Vec::from_iter(payment.inputs().filter(|it| !self.coins().contains(it)).map(|it| it.coin));
+            let unseen =
+                Vec::from_iter(payment.inputs().filter(|it| !self.coins().contains(it)).map(|it| it.coin));
             self.holdings.found.extend(unseen);
             if is_whole {
                 return Ok(Some(payment));

@@ -28,14 +28,16 @@ async fn refund(State(ledger): State<Arc<Mutex<StubLedger>>>, Json(request): Jso
     let (ledger, item) = (ledger.lock(), &request["transfers"][0]);
     let text = |field| item.pointer(field).unwrap().as_str().unwrap();
     let [Address(owner), Address(payee)] = ["/from", "/refund/address"].map(|it| text(it).parse().unwrap());
-    let mut inputs = Vec::from_iter(ledger.unspent.iter().filter(|it| it.1.owner == owner).map(|(id, it)| it.at(*id)));
+    let mut inputs =
+        Vec::from_iter(ledger.unspent.iter().filter(|it| it.1.owner == owner).map(|(id, it)| it.at(*id)));
     let amount: u64 = text("/refund/amount").parse().unwrap();
     inputs.sort_by_key(|it| std::cmp::Reverse((it.amount, it.coin)));
     let mut taken = 0;
     inputs.retain(|it| {
- let is_needed = taken < amount;
- taken += it.amount.get();
- is_needed });
+        let is_needed = taken < amount;
+        taken += it.amount.get();
+        is_needed
+    });
     let kept = Amount::new(inputs.iter().map(|it| it.amount.get()).sum::<u64>() - amount);
     let outputs = [output(payee, amount)].into_iter().chain(kept.map(|it| Output::new(owner, it))).collect();
     let key = Sha256::digest(["tollgate/transfer/v1\0\0\0\0", text("/key")].concat());
