@@ -1,18 +1,18 @@
 //! `tollgate audit`: of a quiet cluster, of one under load, or of the archive alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use tollgate_admin::{Admin, Audit};
+use tollgate_admin::{Admin, AssetBooks, Audit};
 use tollgate_archive::{Archive, ArchiveLimits, Depth};
 use tollgate_client::{Client, ConnectArgs};
 use tollgate_export::{Books, Limits, Source, audit_books, audit_history, show_time};
 use tollgate_node::ArchiveLocation;
-use tollgate_payment::{Ledger, LedgerId, PublicKey};
+use tollgate_payment::{Asset, Ledger, LedgerId, PublicKey, Sums};
 use tollgate_process::LogFormat;
 
 use crate::operate::{connect, print_json};
@@ -71,9 +71,9 @@ async fn of_cluster(args: &Args) -> Result<()> {
     let mut books = None;
     if is_under_load {
         match books_at_watermark(args).await {
-            Ok(found @ Books { totals, .. }) => {
-                (audit.minted, audit.redeemed) = (totals.minted + totals.covered, totals.redeemed);
-                (audit.unspent, audit.coins) = (totals.unspent(), totals.coins());
+            Ok(found) => {
+                audit.set_supply(&found.totals.supply());
+                (audit.coins, audit.is_unbalanced) = (found.totals.coins(), false);
                 (audit.problems, audit.unsettled, books) = (Vec::new(), 0, Some(found));
                 (audit.unheard, audit.unheard_problems) = Default::default();
             }
@@ -82,13 +82,17 @@ async fn of_cluster(args: &Args) -> Result<()> {
                 .push(format!("payments are under way, and the audit of the archive failed: {error:#}")),
         }
     }
-    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, absent, problems, .. } = &audit;
+    let Audit { coins, claims, shards, replicas, absent, problems, .. } = &audit;
     if args.json {
         let mut object = json!(audit);
-        object["archive"] = books.map(books_as_json).into();
+        object["archive"] = books.as_ref().map(books_as_json).into();
         print_json(&object)?;
     } else {
-        println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
+        let each = |column: fn(AssetBooks) -> u128| {
+            Sums::from_iter(audit.books().map(|(asset, it)| (asset, column(it))))
+        };
+        println!("minted    {}\nredeemed  {}", each(|it| it.minted), each(|it| it.redeemed));
+        println!("unspent   {}, in {coins} coins", each(|it| it.unspent));
         println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
         absent.iter().for_each(|node| {
@@ -98,6 +102,11 @@ async fn of_cluster(args: &Args) -> Result<()> {
             println!("NOT CHECKED: the shards' own totals, since payments are under way");
             println!("The archive's books balance as of {}, and no claim is stuck.", show_time(time));
         } else if problems.is_empty() {
+            if !audit.assets.is_empty() {
+                println!(
+                    "NOT CHECKED: each asset by itself, since only the archive names a coin's. Use --offline"
+                );
+            }
             let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
             println!("The books balance, no claim is left, and {which} agree.");
         }
@@ -159,7 +168,7 @@ impl Looks {
         let (could_be_load, has_changed) = (self.may_be_load(), next.digest != self.last.digest);
         // Two equal looks are a true picture of a moment between them. With no claim, nothing was under way then.
         let was_still = could_be_load && next == self.last && next.claims == 0 && next.unheard.is_empty();
-        if next.replicas_differ || (was_still && next.minted != next.redeemed + next.unspent) {
+        if next.replicas_differ || (was_still && !next.balances()) {
             self.fault = Some(next.clone());
         }
         self.never_heard = Some(self.never_heard.as_ref().unwrap_or(&next.unheard) & &next.unheard);
@@ -223,14 +232,22 @@ async fn of_archive(args: &Args) -> Result<()> {
     let rotations = if books.is_some() { source.rotations(issuer).await? } else { Vec::new() };
     if args.json {
         print_json(
-            &json!({ "archive": books.map(books_as_json), "rotations": rotations, "problems": problems }),
+            &json!({ "archive": books.as_ref().map(books_as_json), "rotations": rotations, "problems": problems }),
         )?;
     } else {
         if let Some(Books { time, totals, .. }) = books {
+            let minted = totals
+                .registered
+                .iter()
+                .map(|(asset, it)| (asset, it.minted))
+                .chain([(Asset::FOUNDING, totals.minted)]);
+            let redeemed = Sums::from_iter(totals.supply().iter().map(|(asset, it)| (asset, it.redeemed)));
             println!("as of     {}\npayments  {}", show_time(time), totals.payments);
             println!(
                 "minted    {}\ncovered   {}\nredeemed  {}",
-                totals.minted, totals.covered, totals.redeemed
+                Sums::from_iter(minted),
+                totals.covered,
+                redeemed
             );
             println!("unspent   {}, in {} coins\n", totals.unspent(), totals.coins());
         }
@@ -296,7 +313,9 @@ async fn damaged_files(
     Archive::open(store, source.ledger(), 0, ArchiveLimits::default()).await?.damaged_files().await
 }
 
-fn books_as_json(Books { epoch, time, totals }: Books) -> Value {
+fn books_as_json(Books { epoch, time, totals }: &Books) -> Value {
+    let assets =
+        BTreeMap::from_iter(totals.registered.iter().map(|(asset, it)| (asset, AssetBooks::from(it))));
     json!({
         "epoch": epoch,
         "watermark": time,
@@ -304,7 +323,8 @@ fn books_as_json(Books { epoch, time, totals }: Books) -> Value {
         "minted": totals.minted.to_string(),
         "covered": totals.covered.to_string(),
         "redeemed": totals.redeemed.to_string(),
-        "unspent": totals.unspent().to_string(),
+        "unspent": totals.unspent().get(Asset::FOUNDING).to_string(),
+    "assets": assets,
         "coins": totals.coins(),
     })
 }

@@ -130,12 +130,8 @@ pub fn run(args: Args) -> Result<()> {
 fn appoint(ledger: LedgerId, issuer_seed: &[u8; 32], recovery: PublicKey) -> Result<Rotation> {
     ensure!(!recovery.is_weak(), "--recovery names a weak key, for which anybody can sign");
     let issuer = Issuer::from(&SecretKey::from_seed(issuer_seed));
-    let appointment = Appointment { number: 1, issuer: issuer.owner(), recovery };
-    Ok(Rotation {
-        appointment,
-        proof: issuer.prove(&ledger, &appointment.digest()).encode(),
-        since_us: Some(0),
-    })
+    let appointment = Appointment::new(1, issuer.owner(), recovery);
+    Ok(Rotation { since_us: Some(0), ..issuer.appoint(&ledger, appointment) })
 }
 
 fn read_unfinished(path: &Path) -> Result<Option<LedgerId>> {

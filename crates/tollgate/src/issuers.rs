@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tollgate_client::ConnectArgs;
 use tollgate_export::show_time;
-use tollgate_payment::{Address, Appointment, Ledger, Rotation};
+use tollgate_payment::{Address, Appointment, Charter, Ledger, Rotation};
 
 use crate::operate::{connect, print_json};
 
@@ -38,11 +38,21 @@ pub fn print(ledger: &Ledger, rotations: &[Rotation]) {
     for (appointment, since) in
         [(Appointment::founding(ledger), "the founding".to_owned())].into_iter().chain(later)
     {
-        let Appointment { number, issuer, recovery } = appointment;
-        println!(
-            "{number}: from {since}\n  issuer    {}\n  recovery  {}",
-            Address(issuer),
-            Address(recovery)
-        );
+        println!("{}: from {since}", appointment.number);
+        offices(&appointment).lines().for_each(|line| println!("  {line}"));
     }
+}
+
+/// Who acts for the appointment's asset, one to a line.
+pub fn offices(appointment: &Appointment) -> String {
+    let (issuer, recovery) = (Address(appointment.issuer), Address(appointment.recovery));
+    let Some(Charter { asset, decimals, redeemer, .. }) = appointment.charter else {
+        return format!("issuer    {issuer}\nrecovery  {recovery}");
+    };
+    let asset = if asset.is_founding() {
+        "the founding one".into()
+    } else {
+        format!("{asset}, with {decimals} decimals")
+    };
+    format!("asset     {asset}\nissuer    {issuer}\nredeemer  {}\nrecovery  {recovery}", Address(redeemer))
 }

@@ -47,6 +47,7 @@ pub struct OpeningShard {
     /// The accepted IDs that expire at `ids_from` or later.
     pub ids: u64,
     pub coins: u64,
+    /// A checksum: the sum of the coins' amounts, whatever their assets.
     pub amount: u128,
 }
 

@@ -5,6 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher24;
 use tollgate_payment::{Asset, CoinId, PublicKey};
+use tollgate_probe::{Bug, planted};
 
 const MAC_BITS: u32 = 96;
 const MAC_BYTES: usize = MAC_BITS as usize / 8;
@@ -66,7 +67,11 @@ impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
     #[inline]
     pub fn tag(&self, coin: &CoinId, owner: &PublicKey, asset: Asset) -> CoinTag {
-        let length = if asset.is_founding() { MESSAGE_BYTES } else { MESSAGE_BYTES + size_of::<Asset>() };
+        let length = if asset.is_founding() || planted(Bug::TagWithoutAsset) {
+            MESSAGE_BYTES
+        } else {
+            MESSAGE_BYTES + size_of::<Asset>()
+        };
         let mac = SipHasher24::new_with_key(&self.0).hash(&message(coin, owner, asset)[..length]);
         CoinTag::new(coin.payment.prefix(), mac.as_u128())
     }

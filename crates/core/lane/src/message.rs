@@ -132,7 +132,7 @@ pub enum LaneMessage {
 const _: () = assert!(size_of::<LaneMessage>() <= 96);
 
 /// The audit of one replica's state.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inspection {
     /// The index of the last entry that it has applied.
     pub applied: u64,

@@ -1,7 +1,11 @@
 //! Assets, and amounts that know theirs. Nothing here adds two assets.
 
 use std::collections::BTreeMap;
-use std::{fmt, ops::Deref, str::FromStr};
+use std::{
+    fmt,
+    ops::{AddAssign, Deref},
+    str::FromStr,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -35,6 +39,12 @@ impl Asset {
         *self == Self::FOUNDING
     }
 
+    /// The code, without its padding.
+    #[inline]
+    pub fn code(&self) -> &[u8] {
+        &self.0[..ASSET_BYTES - u64::from_le_bytes(self.0).leading_zeros() as usize / 8]
+    }
+
     /// An amount of this asset for a person to read: `250 EUR`, or `250` of the founding asset.
     pub fn show(self, amount: impl fmt::Display) -> String {
         if self.is_founding() { amount.to_string() } else { format!("{amount} {self}") }
@@ -43,7 +53,7 @@ impl Asset {
 
 impl fmt::Display for Asset {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+        f.pad(&String::from_utf8_lossy(self.code()))
     }
 }
 
@@ -135,6 +145,12 @@ impl Sums {
     }
 }
 
+impl AddAssign for Sums {
+    fn add_assign(&mut self, other: Self) {
+        other.iter().for_each(|(asset, more)| _ = self.add_units(asset, more));
+    }
+}
+
 impl FromIterator<Money> for Sums {
     fn from_iter<I: IntoIterator<Item = Money>>(all: I) -> Self {
         all.into_iter().map(|it| (it.asset, u128::from(it.amount.get()))).collect()
@@ -188,10 +204,6 @@ impl Supply {
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
-        other.iter().for_each(|(asset, more)| self.add(asset, more));
-    }
-
     pub fn get(&self, asset: Asset) -> Issued {
         self.0.get(&asset).copied().unwrap_or_default()
     }
@@ -210,17 +222,15 @@ impl Supply {
         self.iter().filter(|(asset, _)| !asset.is_founding()).collect()
     }
 
-    pub fn minted(&self) -> Sums {
-        self.iter().map(|(asset, it)| (asset, it.minted)).collect()
-    }
-
-    pub fn redeemed(&self) -> Sums {
-        self.iter().map(|(asset, it)| (asset, it.redeemed)).collect()
-    }
-
     /// What a whole ledger's unspent coins must add up to. `None` if more of an asset was redeemed than minted.
     pub fn outstanding(&self) -> Option<Sums> {
         self.iter().map(|(asset, it)| Some((asset, it.minted.checked_sub(it.redeemed)?))).collect()
+    }
+}
+
+impl AddAssign for Supply {
+    fn add_assign(&mut self, other: Self) {
+        other.iter().for_each(|(asset, more)| self.add(asset, more));
     }
 }
 

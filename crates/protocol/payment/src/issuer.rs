@@ -1,6 +1,8 @@
 //! Signing as the issuer, with keys that are all at hand.
 
-use crate::{Ledger, LedgerId, Payment, Policy, Proof, Proposal, PublicKey, SecretKey, Signer};
+use crate::{
+    Appointment, Ledger, LedgerId, Payment, Policy, Proof, Proposal, PublicKey, Rotation, SecretKey, Signer,
+};
 
 #[derive(Debug, Clone)]
 pub struct Issuer {
@@ -28,6 +30,11 @@ impl Issuer {
             Proposal { issuer: self.owner(), ..Proposal::new(ledger, payment, vec![self.policy.clone()]) };
         self.keys.iter().for_each(|key| _ = proposal.sign(key));
         proposal
+    }
+
+    /// Signs an appointment, as the ledger's issuer or as a recovery owner.
+    pub fn appoint(&self, ledger: &LedgerId, appointment: Appointment) -> Rotation {
+        Rotation { appointment, proof: self.prove(ledger, &appointment.digest()).encode(), since_us: None }
     }
 
     /// Signs a statement that is no payment.

@@ -234,6 +234,6 @@ reasons!(RetryReason {
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
     TooEarly = "too_early", "the ledger's time has not reached that of a policy, or the start of a new issuer";
-    NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now";
+    NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now (for a redemption, the redeemer), or the asset is not registered";
     NotUpgraded = "not_upgraded", "the cluster takes assets and transfer keys only once `tollgate upgrade` has raised its format";
 });

@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use tollgate_directory::{Alarm, Credential, WitnessProfile, WitnessStatus};
-use tollgate_payment::{LedgerId, PublicKey};
+use tollgate_payment::{Asset, LedgerId, PublicKey, Supply};
 use tollgate_topology::{ClusterFormat, Formats, NodeId, Scope};
 
 /// One node's figures. Counts run from the start of its process.
@@ -60,15 +60,61 @@ pub struct OldClaimReport {
     pub age_s: f64,
 }
 
-/// The result of an audit: the ledger's totals, which add up only while no payments are in progress.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Audit {
+/// One asset's totals, in its minor units.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssetBooks {
     #[serde(with = "as_text")]
     pub minted: u128,
     #[serde(with = "as_text")]
     pub redeemed: u128,
     #[serde(with = "as_text")]
     pub unspent: u128,
+}
+
+impl From<tollgate_payment::Issued> for AssetBooks {
+    fn from(tollgate_payment::Issued { minted, redeemed }: tollgate_payment::Issued) -> Self {
+        Self { minted, redeemed, unspent: minted.saturating_sub(redeemed) }
+    }
+}
+
+impl Audit {
+    /// Takes each asset's totals from what was minted and redeemed.
+    pub fn set_supply(&mut self, supply: &Supply) {
+        AssetBooks { minted: self.minted, redeemed: self.redeemed, unspent: self.unspent } =
+            supply.get(Asset::FOUNDING).into();
+        self.assets = supply.of_registered().iter().map(|(asset, it)| (asset, it.into())).collect();
+    }
+
+    /// The founding asset's totals, and then the others'.
+    pub fn books(&self) -> impl Iterator<Item = (Asset, AssetBooks)> + Clone {
+        let Self { minted, redeemed, unspent, .. } = *self;
+        let others = self.assets.iter().map(|(&asset, &books)| (asset, books));
+        [(Asset::FOUNDING, AssetBooks { minted, redeemed, unspent })].into_iter().chain(others)
+    }
+
+    /// An earlier release does not set `is_unbalanced`.
+    pub fn balances(&self) -> bool {
+        !self.is_unbalanced && self.minted == self.redeemed + self.unspent
+    }
+}
+
+/// The result of an audit: the ledger's totals, which add up only while no payments are in progress.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// These three are of the founding asset.
+    #[serde(with = "as_text")]
+    pub minted: u128,
+    #[serde(with = "as_text")]
+    pub redeemed: u128,
+    #[serde(with = "as_text")]
+    pub unspent: u128,
+    /// The other assets that have been minted. Shards do not know their coins' assets, so if there are any, each `unspent` is
+    /// minted less redeemed, and only the sum of them all has been compared with the coins.
+    #[serde(default)]
+    pub assets: std::collections::BTreeMap<Asset, AssetBooks>,
+    /// The coins do not add up to what was minted less what was redeemed.
+    #[serde(default)]
+    pub is_unbalanced: bool,
     pub coins: u64,
     pub claims: u64,
     pub shards: usize,

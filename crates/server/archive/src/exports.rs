@@ -8,7 +8,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tollgate_payment::{Amount, Input, LedgerId, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Asset, Input, LedgerId, PaymentId, PublicKey};
 use tollgate_topology::FineRange;
 
 use crate::archive::{compute, decode_json, encode_json};
@@ -80,17 +80,18 @@ pub struct CoinRow {
     pub spent: bool,
     pub owner: PublicKey,
     pub amount: Amount,
+    pub asset: Asset,
 }
 
 impl CoinRow {
     #[inline]
-    pub fn new(Input { coin, owner, amount, .. }: Input, spent: bool) -> Self {
-        Self { payment: coin.payment, output: coin.index, spent, owner, amount }
+    pub fn new(Input { coin, owner, amount, asset }: Input, spent: bool) -> Self {
+        Self { payment: coin.payment, output: coin.index, spent, owner, amount, asset }
     }
 
     #[inline]
     pub fn coin(&self) -> Input {
-        Input::new(self.payment.coin(self.output), self.owner, self.amount)
+        Input::new(self.payment.coin(self.output), self.owner, self.amount).of(self.asset)
     }
 
     /// Where the row lies among [`FineRange`]s.

@@ -9,7 +9,7 @@ use parquet::{
     schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
 use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, SegmentHeader, names};
-use tollgate_payment::{Amount, PaymentId, PublicKey};
+use tollgate_payment::{Amount, Asset, PaymentId, PublicKey};
 
 use crate::exports::{CoinFileName, CoinRow};
 use crate::frame;
@@ -51,6 +51,7 @@ static COINS: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
             required fixed_len_byte_array(32) owner;
             required int64 amount (INTEGER(64, false));
             required boolean spent;
+            required binary asset (STRING);
         }",
     )
 });
@@ -185,7 +186,7 @@ impl Row for CoinRow {
     }
 
     fn bytes(&self) -> usize {
-        32 + 4 + 32 + 8 + 1
+        32 + 4 + 32 + 8 + 1 + 4 + self.asset.code().len()
     }
 
     fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {
@@ -193,12 +194,17 @@ impl Row for CoinRow {
         group.column::<Int32Type>(rows.iter().map(|row| row.output.into()))?;
         group.keys(rows.iter().map(|row| row.owner.0))?;
         group.column::<Int64Type>(rows.iter().map(|row| row.amount.get() as i64))?;
-        group.column::<BoolType>(rows.iter().map(|row| row.spent))
+        group.column::<BoolType>(rows.iter().map(|row| row.spent))?;
+        group.strings(rows.iter().map(|row| row.asset.code()))
     }
 
     fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
         let (payments, outputs, owners) = (group.keys()?, group.column::<Int32Type>()?, group.keys()?);
         let (amounts, spent) = (group.column::<Int64Type>()?, group.column::<BoolType>()?);
+        // Files of deabbc1e and before lack this column.
+        let asset = |code: &[u8]| str::from_utf8(code).ok()?.parse().ok();
+        let assets =
+            if group.has_more() { group.strings(asset)? } else { vec![Asset::FOUNDING; payments.len()] };
         if amounts.contains(&0) {
             return Err(ParquetError::General("an amount is zero".into()));
         }
@@ -208,6 +214,7 @@ impl Row for CoinRow {
             spent: spent[n],
             owner: PublicKey(owners[n]),
             amount: Amount::new(amounts[n] as u64).expect("none is zero"),
+            asset: assets[n],
         };
         Ok((0..payments.len()).map(row).collect())
     }

@@ -282,8 +282,22 @@ impl GroupWriter<'_, '_> {
 
     /// A plain page of keys is just those keys. Parquet's own writer and reader would count a reference for each.
     pub fn keys(&mut self, keys: impl Iterator<Item = Key>) -> ParquetResult<()> {
-        let buf = Bytes::from(keys.collect::<Vec<_>>().into_flattened());
-        let (length, rows) = (buf.len(), buf.len() / size_of::<Key>());
+        let keys = Vec::from_iter(keys);
+        self.plain_page(keys.len(), keys.into_flattened().into())
+    }
+
+    /// A plain page of strings has each after its length.
+    pub fn strings<'a>(&mut self, strings: impl ExactSizeIterator<Item = &'a [u8]>) -> ParquetResult<()> {
+        let (rows, mut page) = (strings.len(), Vec::with_capacity(strings.len() * size_of::<u64>()));
+        for string in strings {
+            page.extend((string.len() as u32).to_le_bytes());
+            page.extend_from_slice(string);
+        }
+        self.plain_page(rows, page.into())
+    }
+
+    fn plain_page(&mut self, rows: usize, buf: Bytes) -> ParquetResult<()> {
+        let length = buf.len();
         let page = Page::DataPage {
             buf,
             num_values: rows as u32,
@@ -346,15 +360,34 @@ impl GroupReader<'_> {
         if keys.len() == self.group.rows as usize { Ok(keys) } else { Err(short()) }
     }
 
-    /// One row of a column of byte strings. A plain page has each after its length, so the others need no decoding.
+    /// Whether the file has a further column.
+    pub fn has_more(&self) -> bool {
+        self.column < self.group.column_bytes.len()
+    }
+
+    /// One value for each row, from a column of strings that mostly repeat.
+    pub fn strings<T: Copy>(&mut self, parse: impl Fn(&[u8]) -> Option<T>) -> ParquetResult<Vec<T>> {
+        let mut values = Vec::with_capacity(self.group.rows as usize);
+        for page in self.pages()? {
+            let (page, mut last) = (page?, None);
+            for string in strings_in(page.buffer()) {
+                let value = match last {
+                    Some((same, value)) if same == string => value,
+                    _ => {
+                        parse(string).ok_or_else(|| ParquetError::General("a string is malformed".into()))?
+                    }
+                };
+                values.push(value);
+                last = Some((string, value));
+            }
+        }
+        if values.len() == self.group.rows as usize { Ok(values) } else { Err(short()) }
+    }
+
+    /// One row of a column of byte strings. The others need no decoding.
     pub fn bytes_at(&mut self, mut row: usize) -> ParquetResult<Bytes> {
         for page in self.pages()? {
-            let page = page?;
-            let mut rest = &page.buffer()[..];
-            while let Some((length, after)) = rest.split_first_chunk() {
-                let value;
-                (value, rest) =
-                    after.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or_else(short)?;
+            for value in strings_in(page?.buffer()) {
                 if row == 0 {
                     return Ok(Bytes::copy_from_slice(value));
                 }
@@ -381,6 +414,16 @@ impl GroupReader<'_> {
             None,
         )
     }
+}
+
+/// A plain page has each string after its length.
+fn strings_in(mut page: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = page.split_first_chunk()?;
+        let string;
+        (string, page) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(string)
+    })
 }
 
 fn short() -> ParquetError {

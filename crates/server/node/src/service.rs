@@ -16,7 +16,9 @@ use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_operator::{Readiness, Tokens};
-use tollgate_payment::{AssetInfo, ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason};
+use tollgate_payment::{
+    Appointment, AssetInfo, ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason,
+};
 use tollgate_topology::{ASSETS_FORMAT, ClientId, FeedShare, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
@@ -107,10 +109,9 @@ impl Service for PublicService {
     }
 
     fn assets(&self) -> Vec<AssetInfo> {
-        let rotations = &self.view.borrow().rotations;
-        vec![AssetInfo::founding(
-            tollgate_payment::Appointment::at(&self.ledger, &rotations.all, u64::MAX).issuer,
-        )]
+        let view = self.view.borrow().clone();
+        let begun = view.rotations.all.iter().filter(|it| it.since_us.is_some());
+        Appointment::of_each_asset(&self.ledger, begun).iter().map(Appointment::info).collect()
     }
 
     fn max_version(&self) -> u8 {

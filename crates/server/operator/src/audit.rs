@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use tollgate_admin_api::Audit;
 use tollgate_directory::View;
 use tollgate_lane::Inspection;
+use tollgate_payment::Supply;
 use tollgate_topology::{GroupId, IdRange, NodeId, Route};
 
 use crate::handles::AdminLanes;
@@ -58,9 +59,10 @@ async fn ask(lanes: &dyn AdminLanes, shard: Route, present: &BTreeSet<NodeId>) -
 fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let (mut ranges, mut unsettled, mut digest) = (Vec::new(), Vec::new(), 0u64);
+    let (mut supply, mut unspent) = (Supply::default(), 0);
     for (Route { group: shard, membership, .. }, reports) in &shards {
         let earlier_problems = audit.problems.len();
-        let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
+        let leaders = reports.iter().filter_map(|(_, it)| it.as_ref().filter(|it| it.leads));
         let term = leaders.map(|leader| leader.term).max();
         if term.is_none() {
             let trouble = "has no leader, so the totals may lack its payments; see `tollgate status`";
@@ -82,7 +84,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         for [(first, earlier), (node, later)] in
             reports.array_windows().filter(|[a, b]| a.1.audit != b.1.audit)
         {
-            let (first, expected, node, books) = (name(*first), earlier.audit, name(*node), later.audit);
+            let (first, expected, node, books) = (name(*first), &earlier.audit, name(*node), &later.audit);
             let list = if earlier.applied < later.applied { &mut unsettled } else { &mut audit.problems };
             list.push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
             audit.replicas_differ |= earlier.applied == later.applied;
@@ -95,15 +97,16 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         let Some((_, Inspection { audit: books, .. })) = reports.last() else { continue };
         digest = digest.wrapping_add(books.digest);
         ranges.push(books.range);
-        audit.minted += books.minted;
-        audit.redeemed += books.redeemed;
-        audit.unspent += books.unspent;
+        supply += books.supply.clone();
+        unspent += books.unspent;
         audit.coins += books.coins;
         audit.claims += books.claims;
     }
 
     audit.digest = format!("{digest:016x}");
-    let Audit { minted, redeemed, unspent, claims, .. } = audit;
+    audit.set_supply(&supply);
+    audit.is_unbalanced = supply.outstanding().map(|it| it.iter().map(|(_, sum)| sum).sum()) != Some(unspent);
+    let Audit { minted, redeemed, claims, .. } = audit;
     if !cover_every_id_once(&ranges) {
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
         audit.unheard_problems += usize::from(ranges.len() < shards.len());
@@ -111,8 +114,14 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
     if claims > 0 {
         unsettled.push(format!("{claims} claims are left"));
     }
-    if minted != redeemed + unspent {
+    if audit.is_unbalanced && audit.assets.is_empty() {
+        audit.unspent = unspent;
         unsettled.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
+    } else if audit.is_unbalanced {
+        unsettled.push(
+            "in some asset, minted less redeemed is not unspent; `tollgate audit --offline` checks each"
+                .into(),
+        );
     }
     audit.unsettled = unsettled.len();
     audit.problems.extend(unsettled);
@@ -128,6 +137,7 @@ fn cover_every_id_once(ascending: &[IdRange]) -> bool {
 #[cfg(test)]
 mod tests {
     use tollgate_lane::ShardAudit as Books;
+    use tollgate_payment::{Asset, Issued};
     use tollgate_topology::Membership;
 
     use super::*;
@@ -139,13 +149,14 @@ mod tests {
     fn audit_after(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> Audit {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         let shard = |range: IdRange, minted, redeemed, unspent| {
-            let books = Books { range, coins: 1, claims: 0, unspent, minted, redeemed, digest: 7 };
+            let supply = Supply::from_iter([(Asset::FOUNDING, Issued { minted, redeemed })]);
+            let books = Books { range, coins: 1, claims: 0, unspent, supply, digest: 7 };
             let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
             let route =
                 Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };
             let report = |leads| Inspection {
                 applied: 9,
-                audit: books,
+                audit: books.clone(),
                 has_caught_up: true,
                 term: 1,
                 leads,
@@ -180,7 +191,7 @@ mod tests {
                 *leader = Inspection {
                     applied,
                     oldest_claim_s,
-                    audit: Books { claims: 1, ..leader.audit },
+                    audit: Books { claims: 1, ..leader.audit.clone() },
                     ..*leader
                 };
             });
@@ -200,6 +211,22 @@ mod tests {
         });
         assert_eq!((audit.problems.len(), audit.unsettled), (2, 1));
         assert!(audit.problems[0].contains("has no leader"), "{audit:?}");
+    }
+
+    #[test]
+    fn each_asset_has_totals_of_its_own() {
+        let euro = "EUR".parse().unwrap();
+        let with_euros = |minted, redeemed, coins| {
+            audit_after(|it| {
+                on_every_replica(&mut it[0], |it| it.supply.add(euro, Issued { minted, redeemed }));
+                on_every_replica(&mut it[1], |it| it.unspent = it.unspent.strict_add_signed(coins));
+            })
+        };
+        let audit = with_euros(7, 2, 5);
+        assert_eq!((audit.balances(), audit.unspent, audit.assets[&euro].unspent), (true, 90, 5));
+        for audit in [with_euros(7, 2, 6), with_euros(0, 2, -2)] {
+            assert_eq!((audit.balances(), audit.unspent, audit.problems.len()), (false, 90, 1));
+        }
     }
 
     #[test]

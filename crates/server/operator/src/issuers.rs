@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tollgate_admin_api::Issuers;
 use tollgate_api::ApiError;
-use tollgate_payment::{Appointment, Rotation};
+use tollgate_payment::{InvalidRotation, Rotation};
 
 use crate::operator::Operator;
 
@@ -22,11 +22,19 @@ pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
     let Some(earlier) = known.get(..rotation.appointment.number.saturating_sub(1) as usize) else {
         return Err(unfinished("this node has not heard of the rotation before that one"));
     };
-    if rotation.follows(&node.ledger.id, &Appointment::latest(&node.ledger, earlier)) {
-        return Ok(());
+    if rotation.appointment.charter.is_some() {
+        return Err(ApiError::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "bad_rotation",
+            "no asset can be registered",
+        ));
     }
-    let why = "the rotation names a weak key, or is not signed for this ledger by the recovery owner";
-    Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_signature", why))
+    rotation.check(&node.ledger, earlier).map_err(|why| {
+        let is_forged =
+            matches!(why, InvalidRotation::Number | InvalidRotation::WeakKey | InvalidRotation::Signature);
+        let code = if is_forged { "bad_signature" } else { "bad_rotation" };
+        ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, code, format!("the rotation is refused: {why}"))
+    })
 }
 
 pub async fn await_end(node: &Operator, number: u32) -> Result<(), ApiError> {

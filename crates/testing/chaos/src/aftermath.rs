@@ -25,7 +25,7 @@ duckdb.execute("".join(part.split("```")[0] for part in sys.argv[1].split("```sq
 duckdb.execute("""
     SET VARIABLE time = (SELECT (content ->> '$.body.frontier.time')::BIGINT FROM read_text(getvariable('manifest')));
     CREATE TABLE spent AS FROM inputs WHERE epoch_us(timestamp) <= getvariable('time');
-    CREATE TABLE unspent AS SELECT id, n, owner, amount FROM outputs
+    CREATE TABLE unspent AS SELECT id, n, owner, amount, asset FROM outputs
     ANTI JOIN spent ON parent = outputs.id AND parent_output = outputs.n
     WHERE epoch_us(timestamp) <= getvariable('time')""")
 differing = "(FROM exported EXCEPT ALL FROM unspent) UNION ALL (FROM unspent EXCEPT ALL FROM exported)"

@@ -148,7 +148,7 @@ impl LedgerChecker {
         match rejection.reason {
             RejectReason::SpentOrMissing => {
                 self.spenders.get(&input.coin).is_some_and(|id| *id != payment.id())
-                    || output.is_some_and(|output| output.owner != input.owner)
+                    || output.is_some_and(|output| (output.owner, output.asset) != (input.owner, input.asset))
                     || (output.is_none() && self.is_forgotten(&input.coin.payment))
             }
             RejectReason::WrongAmount => output.is_some_and(|output| output.amount != input.amount),

@@ -38,6 +38,7 @@ mod network;
 mod operator;
 mod processor;
 mod raft_checker;
+mod registrar;
 mod report;
 mod reverts;
 mod rng;

@@ -29,6 +29,9 @@ struct Args {
     /// Draw nine to twelve small machines, so that each team has one leader.
     #[arg(long, conflicts_with_all = ["attack", "twins", "hostile"])]
     teams: bool,
+    /// Register assets during the storm, and then mint, exchange and redeem them.
+    #[arg(long, conflicts_with_all = ["attack", "twins", "hostile", "teams", "old_format"])]
+    assets: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -80,6 +83,7 @@ fn main() -> anyhow::Result<ExitCode> {
         None if args.old_format => Scenario::StormInFormat(tollgate_topology::FORMAT - 1),
         None if args.twins => Scenario::Twins,
         None if args.hostile => Scenario::Hostile,
+        None if args.assets => Scenario::Assets,
         None if args.teams => Scenario::Teams,
         None => Scenario::Storm,
     };

@@ -217,7 +217,7 @@ impl GroupRecord {
             return;
         }
         let audit = audit();
-        let (first, nodes) = self.audits.entry(applied).or_insert((audit, BTreeSet::new()));
+        let (first, nodes) = self.audits.entry(applied).or_insert_with(|| (audit.clone(), BTreeSet::new()));
         assert_eq!(audit, *first, "{node} disagrees with {nodes:?} at index {applied}");
         nodes.insert(node);
     }

@@ -19,6 +19,8 @@ pub enum Scenario {
     Twins,
     /// A storm in a cluster whose teams have one leader each.
     Teams,
+    /// A storm in which assets are registered, and then minted, exchanged and redeemed.
+    Assets,
     /// Hostile clients, amid many moves, splits and horizons.
     Hostile,
     /// The seed chooses only its timings and sizes.
@@ -40,7 +42,7 @@ impl Scenario {
     pub fn run(self, seed: u64) -> SimReport {
         let storm = |rng: &mut SimRng| Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng);
         let draw = |rng: &mut SimRng| match self {
-            Self::Storm | Self::StormInFormat(_) => storm(rng),
+            Self::Storm | Self::StormInFormat(_) | Self::Assets => storm(rng),
             Self::StormLike(other) => storm(&mut SimRng::new(other)),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Teams => Mix::draw_teams(rng).with_witnesses(rng).with_more_forgetting(rng),
@@ -56,6 +58,11 @@ impl Scenario {
         judge(seed, world, |world| match self {
             Self::Storm | Self::StormInFormat(_) | Self::StormLike(_) | Self::Twins | Self::Teams => {
                 world.play()
+            }
+            Self::Assets => {
+                world.workload.turn_to_assets();
+                world.register_assets();
+                world.play();
             }
             Self::Hostile => {
                 world.workload.turn_hostile();

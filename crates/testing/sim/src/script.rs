@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tollgate_lane::{Phase, ReplicaStats, ShardAudit};
 use tollgate_multiraft::ReplicaStatus;
-use tollgate_payment::{PaymentId, PaymentKind};
+use tollgate_payment::{Asset, Issued, PaymentId, PaymentKind, Supply};
 use tollgate_topology::{GroupId, Membership, NodeId};
 
 use crate::excuses::LOST_ENTRY;
@@ -253,7 +253,7 @@ impl World {
             let lanes = self.servers.iter().flat_map(|server| server.lanes());
             let audits: Vec<ShardAudit> = lanes.filter_map(|lane| Some(lane.inspection(id)?.audit)).collect();
             assert!(audits.iter().all(|audit| *audit == audits[0]), "replicas of {id} disagree: {audits:?}");
-            shards.extend(audits.first());
+            shards.extend(audits.into_iter().next());
         }
         let total = |figure: fn(&ShardAudit) -> u128| shards.iter().map(figure).sum::<u128>();
         assert_eq!(
@@ -262,22 +262,33 @@ impl World {
             "the shards do not cover all IDs exactly"
         );
 
-        let unspent = self
-            .ledger_checker
-            .coins()
-            .filter(|(_, spent)| !spent)
-            .map(|(coin, _)| u128::from(coin.amount.get()));
-        let mints = self.ledger_checker.accepted().filter(|payment| payment.kind() == PaymentKind::Mint);
-        assert_eq!(
-            total(|it| it.minted),
-            mints.map(|mint| u128::from(mint.output_sum(tollgate_payment::Asset::FOUNDING))).sum(),
-            "minted"
-        );
+        // The reference keeps its own sums, and shares none of that code with the shards.
+        let (mut expected, mut unspent) = (BTreeMap::<Asset, Issued>::new(), BTreeMap::<Asset, u128>::new());
+        for payment in self.ledger_checker.accepted().filter(|it| it.kind() != PaymentKind::Transfer) {
+            let taken = payment.inputs().map(|it| (it.asset, i128::from(it.amount.get())));
+            let given = payment.outputs().map(|it| (it.asset, -i128::from(it.amount.get())));
+            for (asset, amount) in taken.chain(given) {
+                assert!(
+                    self.registrar.has_begun(asset),
+                    "{payment:?} is of {asset}, which is not registered"
+                );
+                let Issued { minted, redeemed } = expected.entry(asset).or_default();
+                match payment.kind() {
+                    PaymentKind::Mint => *minted += amount.unsigned_abs(),
+                    _ => *redeemed = redeemed.strict_add_signed(amount),
+                }
+            }
+        }
+        for (coin, _) in self.ledger_checker.coins().filter(|(_, spent)| !spent) {
+            *unspent.entry(coin.asset).or_default() += u128::from(coin.amount.get());
+        }
+        let supply = Supply::from_iter(shards.iter().flat_map(|it| it.supply.iter()));
+        assert_eq!(BTreeMap::from_iter(supply.iter()), expected, "minted and redeemed");
         assert_eq!(
             total(|it| it.unspent),
-            unspent.sum(),
+            unspent.values().sum(),
             "unspent, by the shards and by the reference ledger"
         );
-        assert_eq!(total(|it| it.unspent), total(|it| it.minted) - total(|it| it.redeemed), "the sums");
+        assert_eq!(supply.outstanding(), Some(unspent.into_iter().collect()), "the sums");
     }
 }

@@ -25,6 +25,7 @@ use crate::mix::Mix;
 use crate::network::{Cut, NarrowLinks, Packet, Tap};
 use crate::operator::profile;
 use crate::raft_checker::RaftChecker;
+use crate::registrar::Registrar;
 use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::time_checker::TimeChecker;
@@ -51,6 +52,7 @@ pub enum Event {
     Fault,
     Change,
     Maintenance,
+    Register,
 }
 
 pub struct World {
@@ -79,6 +81,7 @@ pub struct World {
     pub workload: SimWorkload,
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
+    pub registrar: Registrar,
     pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
     pub witness_checker: WitnessChecker,
@@ -157,6 +160,7 @@ impl World {
             is_scrambling: false,
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
+            registrar: Registrar::default(),
             horizon_checker: HorizonChecker::default(),
             witness_checker: WitnessChecker::default(),
             time_checker: TimeChecker::default(),
@@ -239,6 +243,7 @@ impl World {
                 self.change(change);
                 self.recur(self.mix.change_gap, event);
             }
+            Event::Register => self.register_assets(),
             Event::Maintenance => {
                 self.do_maintenance();
                 self.event_queue.plan(MAINTENANCE_GAP, event);

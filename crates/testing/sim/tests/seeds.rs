@@ -141,6 +141,14 @@ fn the_promises_hold_with_team_leaders() {
 }
 
 #[test]
+fn each_asset_keeps_its_supply() {
+    let report = run_all(0..80, 1, |seed| Scenario::Assets.run(seed));
+    assert_eq!(report.failures, []);
+    assert!(report.reached["assets: one was registered"] >= 80, "most runs must have several assets");
+    assert!(report.reached.contains_key("assets: an unregistered one was refused"));
+}
+
+#[test]
 fn hostile_clients_get_right_answers() {
     assert_eq!(run_all(0..60, 1, |seed| Scenario::Hostile.run(seed)).failures, []);
 }

@@ -138,6 +138,7 @@ pub async fn run(command: Drafting) -> Result<()> {
             );
             let appointment = Appointment {
                 number: last.number + 1,
+                charter: None,
                 issuer: issuer.map_or(last.issuer, |it| it.0),
                 recovery: recovery.map_or(last.recovery, |it| it.0),
             };

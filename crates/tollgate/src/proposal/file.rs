@@ -116,10 +116,10 @@ impl fmt::Display for ProposalFile {
             Subject::Payment { body, .. } => {
                 writeln!(f, "payment    {}", body.id())?;
                 body.inputs()
-                    .try_for_each(|it| writeln!(f, "spends     {} of {}", it.amount, Address(it.owner)))?;
+                    .try_for_each(|it| writeln!(f, "spends     {} of {}", it.money(), Address(it.owner)))?;
                 let verb = if body.kind() == PaymentKind::Mint { "mints" } else { "pays" };
                 body.outputs()
-                    .try_for_each(|it| writeln!(f, "{verb:10} {} to {}", it.amount, Address(it.owner)))?;
+                    .try_for_each(|it| writeln!(f, "{verb:10} {} to {}", it.money(), Address(it.owner)))?;
                 if body.kind() == PaymentKind::Redeem {
                     writeln!(f, "redeems    {}", body.issued().expect("a redemption removes something"))?;
                 }
@@ -128,13 +128,10 @@ impl fmt::Display for ProposalFile {
                 }
                 writeln!(f, "expires    {}", second(body.expiry().0))?;
             }
-            Subject::Rotation { appointment: Appointment { number, issuer, recovery }, .. } => {
-                writeln!(
-                    f,
-                    "rotation   {number}\nissuer     {}\nrecovery   {}",
-                    Address(*issuer),
-                    Address(*recovery)
-                )?;
+            Subject::Rotation { appointment, .. } => {
+                writeln!(f, "rotation   {}", appointment.number)?;
+                let offices = crate::issuers::offices(appointment);
+                offices.lines().try_for_each(|line| writeln!(f, "{}", line.replacen(' ', "  ", 1)))?;
             }
         }
         self.signatures.keys().try_for_each(|signer| writeln!(f, "signed by  {signer}"))?;

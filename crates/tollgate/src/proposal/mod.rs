@@ -114,7 +114,7 @@ async fn pay(to: &ConnectArgs, signed: &SignedPayment, deadline: Duration) -> Re
         open => open.context("the payment is in doubt; submit the same proposal again, and make no other")?,
     }
     println!("accepted {}", signed.id());
-    signed.payment().coins().for_each(|it| println!("  {}  {}  {}", it.coin, it.amount, Address(it.owner)));
+    signed.payment().coins().for_each(|it| println!("  {}  {}  {}", it.coin, it.money(), Address(it.owner)));
     Ok(())
 }
 
@@ -130,10 +130,10 @@ async fn rotate(to: &ConnectArgs, rotation: &Rotation, deadline: Instant) -> Res
         }
     }
     await_news(to, rotation.appointment.number as usize).await?;
-    let (issuer, recovery) = (Address(rotation.appointment.issuer), Address(rotation.appointment.recovery));
     println!(
-        "rotation {} has finished\nissuer    {issuer}\nrecovery  {recovery}",
-        rotation.appointment.number
+        "rotation {} has finished\n{}",
+        rotation.appointment.number,
+        crate::issuers::offices(&rotation.appointment)
     );
     Ok(())
 }

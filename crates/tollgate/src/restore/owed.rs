@@ -1,5 +1,6 @@
 //! `tollgate restore owed`: the list by which the issuer can repay what a restore has dropped.
 
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
@@ -7,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tollgate_archive::Archive;
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::NodeConfig;
-use tollgate_payment::Address;
+use tollgate_payment::{Address, Asset};
 use tollgate_restore::Owed;
 
 use super::{PLAN, PlanFile, open_all};
@@ -22,6 +23,9 @@ pub struct Args {
     /// The plan that was approved
     #[arg(long, value_name = "FILE", default_value = PLAN)]
     plan: PathBuf,
+    /// The asset to list [default: the founding one]
+    #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+    asset: Asset,
     #[command(flatten)]
     connect: ConnectArgs,
 }
@@ -32,15 +36,16 @@ pub async fn run(args: Args) -> Result<()> {
         let is_approved = approved_hash(&file).await? == file.plan.hash();
         ensure!(is_approved, "{} is not the plan that was approved", args.plan.display());
     }
-    let owed = file.plan.owed(&args.connect.client()?).await?;
+    let mut owed = file.plan.owed(&args.connect.client()?).await?;
+    let others = BTreeSet::from_iter(owed.extract_if(.., |key, _| key.0 != args.asset).map(|(key, _)| key.0));
     let mut list = BufWriter::new(stdout().lock());
     // `import` refuses an amount that has a number beside it, since the two may be one.
     writeln!(list, "regained,unsure,owner,amount")?;
-    for (owner, Owed { amount, unsure, regained }) in &owed {
+    for ((_, owner), Owed { amount, unsure, regained }) in &owed {
         writeln!(list, "{regained},{unsure},{},{amount}", Address(*owner))?;
     }
     list.flush()?;
-    let total = |column: fn(&Owed) -> u128| owed.values().map(column).sum::<u128>();
+    let total = |column: fn(&Owed) -> u128| args.asset.show(owed.values().map(column).sum::<u128>());
     eprintln!(
         "Importing this list mints {}. A further {} is unsure, and owners have regained {}.\n\
          First take out what payers have paid again with new payments, or it is paid twice.",
@@ -48,6 +53,11 @@ pub async fn run(args: Args) -> Result<()> {
         total(|it| it.unsure),
         total(|it| it.regained)
     );
+    for asset in others {
+        let how =
+            if asset.is_founding() { "without --asset".into() } else { format!("with --asset {asset}") };
+        eprintln!("Another asset has a list too: repeat this {how}.");
+    }
     Ok(())
 }
 

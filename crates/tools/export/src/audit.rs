@@ -47,7 +47,7 @@ pub async fn audit_history(
         }
     };
     totals.check(over_all_ranges(limits, check).await?)?;
-    if (Totals { last_issuer: totals.last_issuer, ..exported.totals() }) != totals {
+    if (Totals { last_issuer: totals.last_issuer.clone(), ..exported.totals() }) != totals {
         return Err(Violation::WrongExport.into());
     }
     Ok(Books { epoch: source.epoch().number, time, totals })

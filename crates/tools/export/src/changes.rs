@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
 use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
-use tollgate_payment::{Asset, Backend, Ledger, PaymentKind, Rotation, SignedPayment, Verifier};
+use tollgate_payment::{Asset, Backend, Issued, Ledger, Rotation, SignedPayment, Supply, Verifier};
 use tollgate_topology::Timestamp;
 
 use crate::issuers::check_terms;
@@ -16,7 +16,7 @@ use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
 use crate::tasks::spawn;
 use crate::walk::Walk;
-use crate::{Error, LastIssuer, Result, Source, Totals, Violation};
+use crate::{Error, Result, Source, Totals, Violation};
 
 /// In each share, so that one segment is checked while others are on their way.
 const STREAMS_AT_ONCE: usize = 3;
@@ -135,7 +135,7 @@ fn rows_of(
     rotations: &[Rotation],
 ) -> Result<(Vec<CoinRow>, Totals), Violation> {
     let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
-    let mut unverified = Vec::new();
+    let (mut unverified, mut supply) = (Vec::new(), Supply::default());
     for Accepted { id, signed, timestamp, .. } in payments {
         let signed =
             SignedPayment::decode(signed).map_err(|why| Violation::Invalid { id, why: why.to_string() })?;
@@ -146,19 +146,12 @@ fn rows_of(
         rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
         rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
         totals.payments += 1;
-        totals.last_issuer += LastIssuer::of(payment, timestamp);
+        totals.last_issuer.note(payment, timestamp);
         totals.longest_lifetime +=
             Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
         totals.coins_spent += u64::from(payment.input_count());
         totals.coins_made += u64::from(payment.output_count());
-        match payment.kind() {
-            PaymentKind::Transfer => {}
-            PaymentKind::Mint => totals.minted += u128::from(payment.output_sum(Asset::FOUNDING)),
-            PaymentKind::Redeem => {
-                totals.redeemed +=
-                    u128::from(payment.input_sum(Asset::FOUNDING) - payment.output_sum(Asset::FOUNDING))
-            }
-        }
+        supply.note(payment);
         if let Some(ledger) = &ledger {
             check_terms((ledger, rotations), payment, timestamp)?;
             unverified.push(signed);
@@ -170,7 +163,8 @@ fn rows_of(
             return Err(Violation::Forged(unverified[forged].id()));
         }
     }
-    Ok((rows, totals))
+    Issued { minted: totals.minted, redeemed: totals.redeemed } = supply.get(Asset::FOUNDING);
+    Ok((rows, Totals { registered: supply.of_registered(), ..totals }))
 }
 
 async fn write_runs(mut batches: mpsc::Receiver<Vec<CoinRow>>, sink: &Sink) -> Result<Vec<Run>> {

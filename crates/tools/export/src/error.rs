@@ -32,13 +32,13 @@ pub enum Violation {
     MadeTwice(CoinId),
     #[error("coin {0} is spent, but was never made or was spent before")]
     NoCoin(CoinId),
-    #[error("coin {0} is spent with another owner or amount than it was made with")]
+    #[error("coin {0} is spent with another owner, amount or asset than it was made with")]
     Misstated(CoinId),
     #[error("payment {id} is not valid: {why}")]
     Invalid { id: PaymentId, why: String },
     #[error("payment {0} has a wrong signature")]
     Forged(PaymentId),
-    #[error("payment {0} is signed by an issuer who could not mint at that time")]
+    #[error("payment {0} is signed by an issuer who could not mint or redeem its asset at that time")]
     NotIssuer(PaymentId),
     #[error("payment {0} was accepted before the time that its policy names")]
     TooEarly(PaymentId),
@@ -48,8 +48,8 @@ pub enum Violation {
     ForgedRotation(u32),
     #[error("the issuer in ledger.json or --issuer is not the founding one: it did not sign the mint {0}")]
     NotFounder(PaymentId),
-    #[error("the unspent coins are {found}, but the payments add up to {expected}")]
-    Unbalanced { found: Tally, expected: Tally },
+    #[error("the unspent coins are {}, but the payments add up to {}", .0[0], .0[1])]
+    Unbalanced(Box<[Tally; 2]>),
     #[error("the latest export and its changes do not have the coins that the payments leave")]
     WrongExport,
 }

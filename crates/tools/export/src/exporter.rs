@@ -164,12 +164,12 @@ impl Exporter {
     }
 
     async fn commit(&self, manifest: &Manifest, previous: Option<Manifest>) -> Result<()> {
-        let (stamp, totals) = (manifest.stamp(), manifest.totals);
+        let (stamp, totals) = (manifest.stamp(), &manifest.totals);
         self.source.stores.write(&Encoded::json(self.source.ledger(), stamp.manifest(), manifest)).await?;
         let (stage, time) = (stamp.stage, show_time(stamp.time));
         tracing::info!("{stage:?} up to {time}: {} unspent, in {} coins", totals.unspent(), totals.coins());
         // So that an idle ledger adds no files.
-        if let Some(previous) = previous.filter(|it| it.totals == totals && it.stamp().stage == stage) {
+        if let Some(previous) = previous.filter(|it| it.totals == *totals && it.stamp().stage == stage) {
             tidy::delete(&self.source, Folder::Manifests, |name| *name == previous.stamp().manifest())
                 .await?;
         }

@@ -1,33 +1,83 @@
 //! Who could mint when, by the archive.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 use tollgate_archive::{Accepted, Error as ArchiveError, Segment, names};
-use tollgate_payment::{Appointment, Backend, Ledger, Payment, PublicKey, Rotation, SignedPayment, Verifier};
+use tollgate_payment::{
+    Appointment, Asset, Backend, Ledger, Payment, PaymentKind, PublicKey, Rotation, SignedPayment, Verifier,
+};
 use tollgate_topology::Timestamp;
 
 use crate::{Error, Result, Source, Violation};
 
-/// The timestamp of the latest payment that names its issuer, and that issuer. It shows if a rotation has been lost.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastIssuer(Option<(u64, PublicKey)>);
+/// For each asset, the timestamp and the issuer of its latest mint, and the same of its latest redemption. They show if a rotation has
+/// been lost. Those that the founding issuer has signed in the founding asset show nothing, and are left out.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct LastIssuer(BTreeMap<Office, Signed>);
+
+/// An asset, and whether it is redeemed.
+type Office = (Asset, bool);
+type Signed = (u64, Option<PublicKey>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Stored {
+    /// The form of deabbc1e, which is written while there is only the founding asset.
+    OneIssuer(Option<(u64, PublicKey)>),
+    Each(Vec<(Office, Signed)>),
+}
+
+impl From<Stored> for LastIssuer {
+    fn from(stored: Stored) -> Self {
+        Self(match stored {
+            Stored::OneIssuer(last) => {
+                last.map(|(time, it)| ((Asset::FOUNDING, false), (time, Some(it)))).into_iter().collect()
+            }
+            Stored::Each(each) => each.into_iter().collect(),
+        })
+    }
+}
+
+impl From<LastIssuer> for Stored {
+    fn from(LastIssuer(each): LastIssuer) -> Self {
+        match each.keys().all(|(asset, _)| asset.is_founding()) {
+            true => Self::OneIssuer(each.into_values().max().and_then(|(time, it)| Some((time, it?)))),
+            false => Self::Each(each.into_iter().collect()),
+        }
+    }
+}
 
 impl LastIssuer {
-    pub fn of(payment: &Payment, timestamp: u64) -> Self {
-        Self(payment.needs_issuer().then(|| Some((timestamp, payment.terms().issuer?))).flatten())
+    pub fn note(&mut self, payment: &Payment, timestamp: u64) {
+        if payment.needs_issuer()
+            && (payment.terms().issuer.is_some() || !payment.first_asset().is_founding())
+        {
+            let office = (payment.first_asset(), payment.kind() == PaymentKind::Redeem);
+            self.keep_latest((office, (timestamp, payment.terms().issuer)));
+        }
     }
 
-    /// That issuer, unless these rotations had appointed it.
-    pub fn unexplained_by(self, ledger: &Ledger, rotations: &[Rotation]) -> Option<PublicKey> {
-        let (timestamp, issuer) = self.0?;
-        (Appointment::at(ledger, rotations, timestamp).issuer != issuer).then_some(issuer)
+    fn keep_latest(&mut self, (office, signed): (Office, Signed)) {
+        let latest = self.0.entry(office).or_insert(signed);
+        *latest = signed.max(*latest);
+    }
+
+    /// One of those signers whom these rotations had not appointed, with the asset.
+    pub fn unexplained_by(&self, ledger: &Ledger, rotations: &[Rotation]) -> Option<(Asset, PublicKey)> {
+        self.0.iter().find_map(|(&(asset, _), &(timestamp, signer))| {
+            let signer = signer.unwrap_or(ledger.issuer);
+            let appointed = Appointment::at(asset, ledger, rotations, timestamp).map(|it| it.info());
+            appointed.is_none_or(|it| signer != it.issuer && signer != it.redeemer).then_some((asset, signer))
+        })
     }
 }
 
 impl AddAssign for LastIssuer {
     fn add_assign(&mut self, other: Self) {
-        self.0 = self.0.max(other.0);
+        other.0.into_iter().for_each(|it| self.keep_latest(it));
     }
 }
 
@@ -75,15 +125,17 @@ impl Source {
                 None => return Err(ArchiveError::Missing { name: names::rotation(epoch, number) }.into()),
             }
         }
-        let mut earlier = Appointment::founding(&Ledger { id: self.ledger(), issuer: founding });
-        for rotation in &all {
+        for (earlier, rotation) in all.iter().enumerate() {
             // One that is as old as a drill's opening may have been made before the drill or in it.
-            let is_signed = |time| rotation.follows(&self.signing_ledger(time), &earlier);
+            let is_signed = |time| {
+                rotation
+                    .check(&Ledger { id: self.signing_ledger(time), issuer: founding }, &all[..earlier])
+                    .is_ok()
+            };
             if !rotation.since_us.is_some_and(|since| is_signed(since) || is_signed(since.saturating_add(1)))
             {
-                return Err(Violation::ForgedRotation(earlier.number + 1).into());
+                return Err(Violation::ForgedRotation(earlier as u32 + 1).into());
             }
-            earlier = rotation.appointment;
         }
         Ok(all)
     }
@@ -95,11 +147,18 @@ pub(crate) fn check_terms(
     payment: &Payment,
     timestamp: u64,
 ) -> Result<(), Violation> {
-    let (terms, issuer) = (payment.terms(), || Appointment::at(ledger, rotations, timestamp).issuer);
+    let terms = payment.terms();
+    let appointed = || {
+        Some(
+            Appointment::at(payment.first_asset(), ledger, rotations, timestamp)?
+                .info()
+                .signer(payment.kind()),
+        )
+    };
     if Timestamp(timestamp).seconds() < terms.not_before.into() {
         return Err(Violation::TooEarly(payment.id()));
     }
-    if payment.needs_issuer() && terms.issuer.unwrap_or(ledger.issuer) != issuer() {
+    if payment.needs_issuer() && Some(terms.issuer.unwrap_or(ledger.issuer)) != appointed() {
         return Err(Violation::NotIssuer(payment.id()));
     }
     Ok(())

@@ -130,7 +130,7 @@ impl Job {
                 let (mut merge, mut writer) =
                     (Merge::open(&runs, ranges[number], limits).await?, RunWriter::new(&sink));
                 while let Some(rows) = merge.next_unspent().await? {
-                    rows.iter().for_each(|row| share.tally += row.amount);
+                    rows.iter().for_each(|row| share.tally += row.coin().money());
                     writer.push(&rows).await?;
                 }
                 share.export = writer.finish().await?;

@@ -1,11 +1,11 @@
 //! A manifest: the ledger at one time, as an export and the changes since.
 
-use std::{fmt, ops::AddAssign};
+use std::{collections::BTreeMap, fmt, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 use tollgate_archive::StreamCursor;
 use tollgate_archive::exports::{Stage, Stamp};
-use tollgate_payment::{Amount, PaymentId};
+use tollgate_payment::{Asset, Issued, Money, PaymentId, Sums, Supply};
 use tollgate_topology::{FineRange, IdRange};
 
 use crate::{LastIssuer, Violation};
@@ -25,7 +25,7 @@ impl Manifest {
     }
 
     pub fn books(&self) -> Books {
-        Books { epoch: self.frontier.epoch, time: self.frontier.time, totals: self.totals }
+        Books { epoch: self.frontier.epoch, time: self.frontier.time, totals: self.totals.clone() }
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
@@ -86,7 +86,7 @@ struct Cursor {
 }
 
 /// The ledger's sums at one time.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Books {
     pub epoch: u32,
     /// Unix microseconds.
@@ -95,14 +95,18 @@ pub struct Books {
 }
 
 /// Sums over payments.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
 pub struct Totals {
     pub payments: u64,
     pub coins_made: u64,
     pub coins_spent: u64,
+    /// Of the founding asset.
     pub minted: u128,
     pub redeemed: u128,
-    /// The coins that restores have made in place of lost ones.
+    /// Those of the other assets.
+    #[serde(default, skip_serializing_if = "Supply::is_empty")]
+    pub registered: Supply,
+    /// The coins that restores have made in place of lost ones, all of the founding asset.
     pub covered: u128,
     /// The most seconds from a payment's timestamp to its expiry. A restore reads that far back for IDs.
     pub longest_lifetime: Highest,
@@ -126,32 +130,63 @@ impl Totals {
         self.coins_made.saturating_sub(self.coins_spent)
     }
 
-    pub fn unspent(&self) -> u128 {
-        (self.minted + self.covered).saturating_sub(self.redeemed)
+    /// It counts what was covered as minted.
+    pub fn supply(&self) -> Supply {
+        let founding = Issued { minted: self.minted + self.covered, redeemed: self.redeemed };
+        self.registered.iter().chain([(Asset::FOUNDING, founding)]).collect()
+    }
+
+    pub fn unspent(&self) -> Sums {
+        self.supply().iter().map(|(asset, it)| (asset, it.minted.saturating_sub(it.redeemed))).collect()
     }
 
     /// Checks the sum of the tallies of all ranges.
     pub fn check(&self, found: Tally) -> Result<(), Violation> {
-        let expected = Tally { coins: self.coins(), amount: self.unspent() };
-        if found == expected { Ok(()) } else { Err(Violation::Unbalanced { found, expected }) }
+        let expected = Tally { coins: self.coins(), sums: self.unspent() };
+        if found == expected { Ok(()) } else { Err(Violation::Unbalanced(Box::new([found, expected]))) }
     }
 }
 
-/// The count and sum of some coins.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+/// The count of some coins, and the sum of each asset.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+#[serde(from = "StoredTally", into = "StoredTally")]
 pub struct Tally {
     pub coins: u64,
-    pub amount: u128,
+    pub sums: Sums,
 }
 
-impl AddAssign<Amount> for Tally {
-    fn add_assign(&mut self, coin: Amount) {
-        *self += Self { coins: 1, amount: coin.get().into() };
+impl AddAssign<Money> for Tally {
+    #[inline]
+    fn add_assign(&mut self, coin: Money) {
+        self.coins += 1;
+        self.sums.add(coin);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredTally {
+    coins: u64,
+    /// Of the founding asset.
+    amount: u128,
+    #[serde(default)]
+    registered: BTreeMap<Asset, u128>,
+}
+
+impl From<Tally> for StoredTally {
+    fn from(Tally { coins, sums }: Tally) -> Self {
+        let registered = sums.iter().filter(|(asset, _)| !asset.is_founding()).collect();
+        Self { coins, amount: sums.get(Asset::FOUNDING), registered }
+    }
+}
+
+impl From<StoredTally> for Tally {
+    fn from(StoredTally { coins, amount, registered }: StoredTally) -> Self {
+        Self { coins, sums: registered.into_iter().chain([(Asset::FOUNDING, amount)]).collect() }
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} in {} coins", self.amount, self.coins)
+        write!(f, "{} in {} coins", self.sums, self.coins)
     }
 }

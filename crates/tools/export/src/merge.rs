@@ -104,7 +104,7 @@ fn cancel(sorted: &[CoinRow]) -> Result<Vec<CoinRow>, Violation> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_payment::{Amount, Expiry, PaymentId, PublicKey};
+    use tollgate_payment::{Amount, Expiry, Input, PaymentId, PublicKey};
 
     use super::*;
 
@@ -112,7 +112,7 @@ mod tests {
     fn payments_that_share_a_place_are_kept_apart() {
         let row = |(expiry, output, spent)| {
             let payment = PaymentId([1; 32]).with_expiry(Expiry(expiry));
-            CoinRow { payment, output, spent, owner: PublicKey([2; 32]), amount: Amount::new(3).unwrap() }
+            CoinRow::new(Input::new(payment.coin(output), PublicKey([2; 32]), Amount::new(3).unwrap()), spent)
         };
         let mut rows = [(1, 0, true), (2, 0, false), (1, 1, false), (1, 0, false)].map(row);
         order_within_places(&mut rows);

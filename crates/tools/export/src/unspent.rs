@@ -83,14 +83,14 @@ impl Unspent {
         let runs = request.prepare(&mut lost).await?;
         Ok(Self {
             request: request.into(),
-            totals: runs.totals,
+            totals: runs.totals.clone(),
             state: Mutex::new((runs.into(), lost)).into(),
         })
     }
 
     /// The sums over the payments. Only reading every range shows that each spend has its coin.
     pub fn totals(&self) -> Totals {
-        self.totals
+        self.totals.clone()
     }
 
     pub fn range(&self, range: impl Into<FineRange>) -> Coins {
@@ -180,7 +180,7 @@ impl Request {
 
         let mut next = Some(source.leg_after(base.as_ref().map(|it| &it.frontier)));
         let base = base.unwrap_or_default();
-        let mut tail = Manifest { totals: base.totals, ..Manifest::default() };
+        let mut tail = Manifest { totals: base.totals.clone(), ..Manifest::default() };
         while let Some(Leg { from, is_first, cut }) =
             next.filter(|it| it.is_first || it.from.time < it.cut.unwrap_or(time))
         {
@@ -243,7 +243,7 @@ impl Coins {
 
     /// Of the coins that have been given so far.
     pub fn tally(&self) -> Tally {
-        self.tally
+        self.tally.clone()
     }
 
     async fn next_rows(&mut self) -> Result<Option<Vec<CoinRow>>> {
@@ -265,7 +265,7 @@ impl Coins {
                     let last = rows.last().expect("a batch has a row").place();
                     self.rest = (last < range.last).then(|| FineRange { first: last + 1, ..range });
                     self.merge = Some((runs, merge));
-                    rows.iter().for_each(|row| self.tally += row.amount);
+                    rows.iter().for_each(|row| self.tally += row.coin().money());
                     return Ok(Some(rows));
                 }
                 Err(Error::Lost { name }) => self.unspent.do_without(name, &runs).await?,

@@ -75,7 +75,7 @@ pub(crate) async fn count(
         tokio::spawn(async move {
             let mut left = Tally::default();
             while let Some(batch) = coins.next().await? {
-                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.amount);
+                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.money());
                 progress.inc(batch.len() as u64);
             }
             anyhow::Ok((coins.tally(), left))
@@ -85,11 +85,11 @@ pub(crate) async fn count(
         (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
     for shard in &mut shards {
         let (all, left) = tallies.next().await.expect("each root has a tally")??;
-        (shard.coins, shard.amount) = (left.coins, left.amount);
+        (shard.coins, shard.amount) = (left.coins, left.sums.iter().map(|(_, sum)| sum).sum());
         at_cut += all;
     }
-    unspent.totals().check(at_cut)?;
     let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
+    unspent.totals().check(at_cut)?;
     ensure!(
         found == spent.len() as u64,
         "a payment that the plan keeps spends a coin that the archive lacks"

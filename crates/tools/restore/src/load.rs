@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use tokio::runtime::Handle;
 use tollgate_archive::{Accepted, Opening, OpeningShard, Store, StreamCursor, compute};
 use tollgate_directory::Genesis;
-use tollgate_export::{Limits, Source, Totals, Unspent};
+use tollgate_export::{Limits, Source, Unspent};
 use tollgate_ledger::{LedgerTuning, OpeningState, OpeningTotals, Shard, Tenure};
 use tollgate_multiraft::FoundingGroup;
 use tollgate_multiraft::disk::{Author, Disk, DiskJob, HistoryRecord};
@@ -120,12 +120,9 @@ impl Loader {
                 .end;
         }
         // Only the sums over all shards mean anything, so the first shard takes them.
-        let sums = if number == 0 { self.unspent.totals() } else { Totals::default() };
-        let (minted, redeemed) = (sums.minted + sums.covered, sums.redeemed);
-        let tenure =
-            opening.rotations.last().map(|it| Tenure::of(&self.genesis.ledger, it)).unwrap_or_default();
-        let totals =
-            OpeningTotals { archived, time: Timestamp(opening.time), horizon, minted, redeemed, tenure };
+        let supply = if number == 0 { self.unspent.totals().supply() } else { Default::default() };
+        let tenures = opening.rotations.iter().map(|it| Tenure::of(&self.genesis.ledger, it)).collect();
+        let totals = OpeningTotals { archived, time: Timestamp(opening.time), horizon, supply, tenures };
         let mut state = OpeningState::new(totals, self.genesis.tag_key, history, Author(rand::random()));
 
         let mut coins = self.unspent.range(range);

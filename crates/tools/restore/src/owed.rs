@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tollgate_client::{Client, PaymentState};
 use tollgate_export::show_time;
-use tollgate_payment::{Input, Output, PaymentId, PublicKey};
+use tollgate_payment::{Asset, Input, Output, PaymentId, PublicKey};
 
 use crate::Plan;
 use crate::closure::Survivor;
@@ -37,7 +37,7 @@ impl From<&Survivor> for Undone {
     }
 }
 
-/// One owner's net loss or gain, in minor units.
+/// One owner's net loss or gain in one asset, in its minor units.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Owed {
     pub amount: u128,
@@ -49,7 +49,7 @@ pub struct Owed {
 
 impl Plan {
     /// Leaves out what the restored cluster has accepted again. It fails while that can still happen.
-    pub async fn owed(&self, client: &Client) -> Result<BTreeMap<PublicKey, Owed>> {
+    pub async fn owed(&self, client: &Client) -> Result<BTreeMap<(Asset, PublicKey), Owed>> {
         ensure!(!self.is_drill(), "that plan is a drill's, which has lost nothing");
         ensure!(
             self.survivors - self.carried == self.undone.len() as u64,
@@ -76,20 +76,23 @@ impl Plan {
 }
 
 /// `gone` has those of the dropped payments and their lost parents that the ledger lacks.
-pub(crate) fn net_losses(undone: &[Undone], gone: &BTreeSet<PaymentId>) -> BTreeMap<PublicKey, Owed> {
+pub(crate) fn net_losses(
+    undone: &[Undone],
+    gone: &BTreeSet<PaymentId>,
+) -> BTreeMap<(Asset, PublicKey), Owed> {
     let undone = Vec::from_iter(undone.iter().filter(|it| gone.contains(&it.id)));
     let known = HashSet::<_>::from_iter(undone.iter().map(|it| it.id));
     let spent = HashSet::<_>::from_iter(undone.iter().flat_map(|it| &it.inputs).map(|it| it.coin));
     let is_unbacked = |it: &Input| gone.contains(&it.coin.payment) && !known.contains(&it.coin.payment);
     let sure_from = undone.iter().filter(|it| it.inputs.iter().any(is_unbacked)).map(|it| it.timestamp).max();
 
-    let mut gross = BTreeMap::<PublicKey, Owed>::new();
+    let mut gross = BTreeMap::<_, Owed>::new();
     for Undone { id, timestamp, inputs, outputs } in undone {
         for input in inputs.iter().filter(|it| !gone.contains(&it.coin.payment)) {
-            gross.entry(input.owner).or_default().regained += u128::from(input.amount.get());
+            gross.entry((input.asset, input.owner)).or_default().regained += u128::from(input.amount.get());
         }
         for (_, output) in (0..).zip(outputs).filter(|(index, _)| !spent.contains(&id.coin(*index))) {
-            let Owed { amount, unsure, .. } = gross.entry(output.owner).or_default();
+            let Owed { amount, unsure, .. } = gross.entry((output.asset, output.owner)).or_default();
             *(if Some(*timestamp) >= sure_from { amount } else { unsure }) += u128::from(output.amount.get());
         }
     }
@@ -142,6 +145,19 @@ mod tests {
         coins.into_iter().map(|it| i128::from(it.amount.get())).sum()
     }
 
+    #[test]
+    fn a_gain_in_one_asset_makes_up_for_no_loss_in_another() {
+        let (euro, [ann, bob], ten) =
+            ("EUR".parse().unwrap(), [1, 2].map(|it| PublicKey([it; 32])), Amount::new(10).unwrap());
+        let [kept, lost] = [1, 2].map(|it| PaymentId([it; 32]));
+        let inputs = vec![Input::new(kept.coin(0), ann, ten), Input::new(lost.coin(0), bob, ten).of(euro)];
+        let outputs = vec![Output::new(bob, ten), Output::new(ann, ten).of(euro)];
+        let exchange = Undone { id: PaymentId([3; 32]), timestamp: 1, inputs, outputs };
+        let owed = net_losses(std::slice::from_ref(&exchange), &[lost, exchange.id].into());
+        let of = |asset| (owed[&(asset, ann)].amount, owed[&(asset, ann)].regained);
+        assert_eq!([euro, Asset::FOUNDING].map(of), [(10, 0), (0, 10)]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(2000))]
         #[test]
@@ -176,7 +192,7 @@ mod tests {
                 let own = |it: &&Input| it.owner == owner;
                 let lost = sum(before.iter().filter(own)) - sum(after.iter().filter(own));
                 let unseen = sum(unseen_gains.iter().filter(own)) - sum(unseen_spends.iter().filter(own));
-                let Owed { amount, unsure, regained } = owed.get(&owner).copied().unwrap_or_default();
+                let Owed { amount, unsure, regained } = owed.get(&(Asset::FOUNDING, owner)).copied().unwrap_or_default();
                 prop_assert_eq!((amount + unsure) as i128 - regained as i128, lost - unseen);
                 prop_assert!(amount + unsure == 0 || regained == 0);
             }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_archive::{Hole, StreamCursor, names};
 use tollgate_export::{LastIssuer, StreamEnd, show_time};
-use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey, Rotation};
+use tollgate_payment::{Asset, Expiry, Input, Ledger, PaymentId, PublicKey, Rotation};
 use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
 use crate::closure::Survivor;
@@ -197,9 +197,10 @@ impl Plan {
     }
 
     fn check_rotations(&self, witnessed: u32, mut last: LastIssuer, survivors: &[Survivor]) -> Result<()> {
-        survivors.iter().for_each(|it| last += LastIssuer::of(&it.payment, it.timestamp));
+        survivors.iter().for_each(|it| last.note(&it.payment, it.timestamp));
         let trace = match last.unexplained_by(&self.ledger, &self.rotations) {
-            Some(issuer) => format!("{issuer} has acted as the issuer"),
+            Some((Asset::FOUNDING, issuer)) => format!("{issuer} has acted as the issuer"),
+            Some((asset, issuer)) => format!("{issuer} has acted as the issuer of {asset}"),
             None if witnessed as usize > self.rotations.len() => {
                 format!("the witnesses know of number {witnessed}")
             }

@@ -1,23 +1,51 @@
 //! Figures by which replicas are compared, and the ledger's sums are checked.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use tollgate_payment::{Asset, Extended, Supply};
 use tollgate_topology::IdRange;
 
 use super::ShardState;
 
 /// A summary of a shard's state. It is equal on replicas that have applied the same entries.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ShardAudit {
     pub range: IdRange,
     pub coins: u64,
     pub claims: u64,
+    /// The sum of the coins' amounts. A shard does not know their assets, so in a ledger with several this is only a checksum.
     pub unspent: u128,
-    /// The amounts minted and redeemed. Only their sums over all shards mean anything.
-    pub minted: u128,
-    pub redeemed: u128,
+    /// Only its sum over all shards means anything.
+    pub supply: Supply,
     /// A digest of the unspent coins and the IDs of the accepted payments.
     pub digest: u64,
+}
+
+/// Format 26 has only the founding asset. The others follow the upper half of `claims`.
+impl BorshSerialize for ShardAudit {
+    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
+        let others = Some(self.supply.of_registered()).filter(|it| !it.is_empty());
+        let claims = (self.claims as u32, Extended((self.claims >> 32) as u32, others));
+        (self.range, self.coins, claims, self.unspent, self.supply.get(Asset::FOUNDING), self.digest)
+            .serialize(to)
+    }
+}
+
+impl BorshDeserialize for ShardAudit {
+    fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
+        let (range, coins, (low, Extended(high, others)), unspent, founding, digest): (
+            _,
+            _,
+            (u32, _),
+            _,
+            _,
+            _,
+        ) = BorshDeserialize::deserialize_reader(from)?;
+        let mut supply: Supply = others.unwrap_or_default();
+        supply.add(Asset::FOUNDING, founding);
+        Ok(Self { range, coins, claims: u64::from(high) << 32 | u64::from(low), unspent, supply, digest })
+    }
 }
 
 impl<H> ShardState<H> {
@@ -26,14 +54,12 @@ impl<H> ShardState<H> {
     pub fn audit(&self) -> ShardAudit {
         let mut table = self.coins.totals();
         self.claims.iter().for_each(|(tag, claim)| table.add(tag, claim.amount));
-        let (minted, redeemed) = (self.totals.minted, self.totals.redeemed);
         ShardAudit {
             range: self.range,
             coins: table.coins,
             claims: self.claims.len() as u64,
             unspent: table.amount,
-            minted,
-            redeemed,
+            supply: self.supply.clone(),
             digest: table.digest.wrapping_add(self.totals.accepted_digest),
         }
     }

@@ -3,19 +3,20 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{Amount, CoinId, PaymentId};
+use tollgate_payment::{Amount, Asset, CoinId, Issued, PaymentId, Supply};
 use tollgate_topology::ClientId;
 
 use super::reservations::Reservation;
 use super::{ShardState, Totals};
-use crate::{Ticket, spool::SpoolPiece, step::ClaimStep};
+use crate::{Tenure, Ticket, spool::SpoolPiece, step::ClaimStep};
 
 /// Claims, abort records, revoked clients, reservations or makers in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StateChunk {
-    Totals(Totals),
+    /// With the founding asset's supply.
+    Totals(Totals, Issued),
     Claims(Vec<(CoinId, CoinTag, Amount, PaymentId, Ticket)>),
     Aborts(Vec<(PaymentId, Ticket)>),
     Coins(CoinChunk),
@@ -25,6 +26,8 @@ enum StateChunk {
     Charges(Vec<(ClientId, u64)>),
     /// Since format 26.
     Makers(Vec<(CoinTag, ClientId)>),
+    /// Since format 27. The tenures and the supply of the registered assets.
+    Assets(Vec<Tenure>, Supply),
 }
 
 impl StateChunk {
@@ -55,7 +58,11 @@ impl<H: History> ShardState<H> {
         let makers = self.makers.capture();
         let makers = makers.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Makers(rows.to_vec()));
         let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(charges).chain(makers);
-        self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
+        let (tenures, supply) = (Vec::from_iter(self.tenures.values().copied()), self.supply.of_registered());
+        let assets =
+            (!tenures.is_empty() || !supply.is_empty()).then_some(StateChunk::Assets(tenures, supply));
+        let totals = StateChunk::Totals(self.totals, self.supply.get(Asset::FOUNDING));
+        self.captured = rows.chain(assets).chain([totals]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
     }
@@ -71,7 +78,14 @@ impl<H: History> ShardState<H> {
 
     pub fn restore_piece(&mut self, piece: &[u8]) {
         match borsh::from_slice(piece).expect("a piece that passed its checksum is whole") {
-            StateChunk::Totals(totals) => self.totals = totals,
+            StateChunk::Totals(totals, issued) => {
+                self.totals = totals;
+                self.supply.add(Asset::FOUNDING, issued);
+            }
+            StateChunk::Assets(tenures, supply) => {
+                self.tenures.extend(tenures.into_iter().map(|it| (it.asset, it)));
+                self.supply += supply;
+            }
             StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, payment, ticket)| {
                 self.claims.add(&ClaimStep { payment, ticket, coin, tag, amount });
             }),

@@ -3,7 +3,7 @@
 use tollgate_archive_rules::StreamCursor;
 use tollgate_coins::TagKey;
 use tollgate_multiraft::disk::{Author, History, HistoryRecord};
-use tollgate_payment::{Expiry, Input, PaymentId};
+use tollgate_payment::{Expiry, Input, PaymentId, Supply};
 use tollgate_topology::Timestamp;
 
 use super::{ShardState, Totals};
@@ -15,9 +15,9 @@ pub struct OpeningTotals {
     pub archived: StreamCursor,
     pub time: Timestamp,
     pub horizon: Expiry,
-    pub minted: u128,
-    pub redeemed: u128,
-    pub tenure: Tenure,
+    pub supply: Supply,
+    /// In any order. The latest of each asset counts.
+    pub tenures: Vec<Tenure>,
 }
 
 pub struct OpeningState<H>(ShardState<H>);
@@ -25,12 +25,14 @@ pub struct OpeningState<H>(ShardState<H>);
 impl<H: History> OpeningState<H> {
     /// `author` must be new to `history`.
     pub fn new(opening: OpeningTotals, tag_key: TagKey, history: H, author: Author) -> Self {
-        let OpeningTotals { archived, time, horizon, minted, redeemed, tenure } = opening;
-        let mut totals =
-            Totals { horizon, accepted: archived.serial, minted, redeemed, tenure, ..Totals::default() };
+        let OpeningTotals { archived, time, horizon, supply, tenures } = opening;
+        let mut totals = Totals { horizon, accepted: archived.serial, ..Totals::default() };
         totals.time.advance(time);
         let spool = Spool::after(archived);
-        Self(ShardState { totals, author, spool, ..ShardState::new(archived.range, tag_key, history) })
+        let mut state =
+            ShardState { totals, supply, author, spool, ..ShardState::new(archived.range, tag_key, history) };
+        tenures.into_iter().for_each(|tenure| _ = state.set_tenure(tenure));
+        Self(state)
     }
 
     pub fn add_coins(&mut self, coins: &[Input]) {

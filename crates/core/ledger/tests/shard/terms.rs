@@ -1,8 +1,8 @@
-//! A payment's home judges its terms: whether its time has come, and whether its issuer is the ledger's.
+//! A payment's home judges its terms: whether its time has come, and whether its issuer is the asset's.
 
 use std::time::Duration;
 
-use tollgate_ledger::{Op, ShardReply, Tenure, Write};
+use tollgate_ledger::{Op, ShardAudit, ShardReply, Tenure, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{
     Address, Draft, Expiry, Input, Issuer, Ledger, LedgerId, Output, Payment, Policy, Proposal, RetryReason,
@@ -92,7 +92,8 @@ fn an_early_reclaim_neither_waits_for_the_coin_nor_passes_a_dry_run() {
 }
 
 fn set_tenure(number: u32, since: Option<Timestamp>) -> Op {
-    let tenure = Box::new(Tenure { number, issuer: Some(key(number as u8).public()), since });
+    let issuer = Some(key(number as u8).public());
+    let tenure = Box::new(Tenure { number, issuer, redeemer: issuer, since, ..Tenure::default() });
     Op::Write(Write::SetTenure { at: 0, tenure })
 }
 
@@ -136,5 +137,73 @@ fn a_rotation_reaches_followers_checkpoints_and_new_shards() {
         leader.shard = shard;
         leader.shard.lead(Duration::ZERO, true);
         assert_eq!([0, 1].map(|who| leader.call(mint_by(who, 1))), [NOT_ISSUER, ACCEPTED]);
+    }
+}
+
+/// Key 1 mints euros, and key 2 redeems them.
+fn euro_tenure(number: u32, since: Option<Timestamp>) -> Op {
+    let [issuer, redeemer] = [1, 2].map(|who| Some(key(who).public()));
+    let tenure = Box::new(Tenure { number, asset: "EUR".parse().unwrap(), issuer, redeemer, since });
+    Op::Write(Write::SetTenure { at: 0, tenure })
+}
+
+fn signed_by(who: u8, draft: Draft) -> Payment {
+    let mut proposal =
+        Issuer::from(&key(who)).propose(ledger(), draft.expiring(mint(0).expiry()).seal().unwrap());
+    proposal.sign(&key(9)).finish().unwrap().into_payment()
+}
+
+fn mint_of(code: &str, who: u8, nonce: u64) -> Payment {
+    let output = Output { owner: key(9).public(), ..mint(0).output(0) }.of(code.parse().unwrap());
+    signed_by(who, Draft::mint(nonce, vec![output]))
+}
+
+#[test]
+fn an_asset_is_minted_only_by_its_issuer_and_redeemed_only_by_its_redeemer() {
+    let mut leader = TestLeader::new();
+    assert_eq!([0, 1].map(|who| leader.call(commit(&mint_of("EUR", who, 0), 2))), [NOT_ISSUER; 2]);
+    leader.call(euro_tenure(1, None));
+    let mints = [("EUR", 1), ("", 0)].map(|(code, who)| leader.call(commit(&mint_of(code, who, 0), 2)));
+    assert_eq!(mints, [TOO_EARLY, ACCEPTED], "a rotation stops only its own asset");
+
+    leader.call(euro_tenure(1, Some(Timestamp::ZERO)));
+    let tries = [("EUR", 0), ("EUR", 2), ("USD", 1), ("", 1), ("EUR", 1)];
+    let mints = tries.map(|(code, who)| leader.call(commit(&mint_of(code, who, 1), 2)));
+    assert_eq!(mints, [NOT_ISSUER, NOT_ISSUER, NOT_ISSUER, NOT_ISSUER, ACCEPTED]);
+    let redemption =
+        |who| signed_by(who, Draft::repeatable_redeem(vec![mint_of("EUR", 1, 1).spend(0)], Vec::new()));
+    assert_eq!(
+        [0, 1, 2].map(|who| leader.call(commit(&redemption(who), 2))),
+        [NOT_ISSUER, NOT_ISSUER, ACCEPTED]
+    );
+
+    let audit = leader.shard.state().audit();
+    let supply = audit.supply.iter().map(|(asset, it)| (asset.to_string(), it.minted, it.redeemed));
+    assert_eq!(Vec::from_iter(supply), [("".into(), 10, 0), ("EUR".into(), 10, 10)]);
+    assert_eq!(borsh::from_slice::<ShardAudit>(&borsh::to_vec(&audit).unwrap()).unwrap(), audit);
+}
+
+#[test]
+fn a_registration_reaches_followers_checkpoints_and_new_shards() {
+    let mut leader = TestLeader::new();
+    leader.call(euro_tenure(2, Some(Timestamp::ZERO)));
+    leader.call(euro_tenure(1, None));
+    leader.call(set_tenure(3, Some(Timestamp::ZERO)));
+    leader.call(commit(&mint_of("EUR", 1, 0), 2));
+    let [mut follower, mut restored] = [(); 2].map(|()| TestLeader::new().shard);
+    follower.lead(Duration::ZERO, false);
+    leader.log.iter().for_each(|entry| follower.apply(Duration::ZERO, entry, false));
+    leader.shard.begin_capture();
+    std::iter::from_fn(|| leader.shard.capture_piece(1 << 20)).for_each(|it| restored.restore_piece(&it));
+    assert_eq!(
+        [&follower, &restored].map(|it| it.state().audit()),
+        [(); 2].map(|()| leader.shard.state().audit())
+    );
+    let split = leader.shard.split(1 << 16);
+    assert!(split.state().audit().supply.is_empty());
+    for shard in [follower, restored, split] {
+        leader.shard = shard;
+        leader.shard.lead(Duration::ZERO, true);
+        assert_eq!([3, 1].map(|who| leader.call(commit(&mint_of("EUR", who, 1), 2))), [NOT_ISSUER, ACCEPTED]);
     }
 }

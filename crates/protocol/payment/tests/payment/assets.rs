@@ -1,6 +1,8 @@
-//! Assets' codes, their sums, and the forms in which coins are stored.
+//! Assets' codes, sums and registrations, and the forms in which coins are stored.
 
-use tollgate_payment::{Issued, Sums, Supply};
+use tollgate_payment::{
+    Appointment, Charter, InvalidRotation, Issued, Issuer, PublicKey, Rotation, Sums, Supply,
+};
 
 use super::*;
 
@@ -47,4 +49,75 @@ fn a_supply_counts_mints_and_redemptions_of_each_asset() {
     supply.note(&Draft::mint(0, vec![output(BOB, 5).of(euro); 2]).seal().unwrap());
     assert_eq!(supply.get(euro), Issued { minted: 10, redeemed: 7 });
     assert_eq!(supply.outstanding().unwrap().to_string(), "50 and 3 EUR");
+}
+
+const COLD: u8 = 3;
+
+/// Alice mints the asset, Bob redeems it, and `COLD` may replace them.
+fn appointment(number: u32, code: &str, decimals: u8) -> Appointment {
+    let charter = Some(Charter::new(asset(code), decimals, key(BOB).public()));
+    Appointment { charter, ..Appointment::new(number, key(ALICE).public(), key(COLD).public()) }
+}
+
+fn signed_by(who: u8, appointment: Appointment) -> Rotation {
+    Issuer::from(&key(who)).appoint(&ledger().id, appointment)
+}
+
+#[test]
+fn the_present_issuer_registers_an_asset_and_then_only_its_recovery_owner_changes_it() {
+    let signers = |appointment, earlier: &[Rotation]| {
+        Vec::from_iter((0..6).filter(|&who| signed_by(who, appointment).check(&ledger(), earlier).is_ok()))
+    };
+    assert_eq!(signers(appointment(1, "EUR", 2), &[]), [ISSUER]);
+    let mut earlier = vec![signed_by(ISSUER, appointment(1, "EUR", 2))];
+    assert_eq!(signers(appointment(2, "EUR", 2), &earlier), [COLD]);
+    let founding = Appointment::new(2, key(4).public(), key(5).public());
+    assert_eq!(signers(founding, &earlier), [ISSUER]);
+    earlier.push(signed_by(ISSUER, founding));
+    let next = [("USD", 2), ("EUR", 2), ("", 0)]
+        .map(|(code, decimals)| signers(appointment(3, code, decimals), &earlier));
+    assert_eq!(next, [[4], [COLD], [5]]);
+}
+
+#[test]
+fn a_charter_is_checked() {
+    use InvalidRotation::{Decimals, Freezer, Number, WeakKey};
+    let earlier = [signed_by(ISSUER, appointment(1, "EUR", 2))];
+    let fault = |appointment: Appointment| appointment.signer(&ledger(), &earlier).err();
+    let with = |change: fn(&mut Charter)| {
+        let mut appointment = appointment(2, "USD", 2);
+        appointment.charter.iter_mut().for_each(change);
+        fault(appointment)
+    };
+    assert_eq!(
+        [1, 2, 3].map(|number| fault(appointment(number, "USD", 18))),
+        [Some(Number), None, Some(Number)]
+    );
+    assert_eq!(
+        [("EUR", 3), ("USD", 19), ("", 2)].map(|it| fault(appointment(2, it.0, it.1))),
+        [Some(Decimals); 3]
+    );
+    assert_eq!(with(|it| it.redeemer = PublicKey([0; 32])), Some(WeakKey));
+    assert_eq!(
+        [with(|it| it.freezer = Some(it.redeemer)), with(|it| it.may_seize = true)],
+        [Some(Freezer); 2]
+    );
+}
+
+#[test]
+fn every_byte_of_a_stored_appointment_is_signed() {
+    let mut whole = appointment(1, "EUR", 2);
+    whole.charter.as_mut().unwrap().freezer = Some(key(4).public());
+    let bytes = borsh::to_vec(&whole).unwrap();
+    assert_eq!(borsh::from_slice::<Appointment>(&bytes).unwrap(), whole);
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1;
+        assert!(
+            borsh::from_slice::<Appointment>(&changed).ok().is_none_or(|it| it.digest() != whole.digest()),
+            "{at}"
+        );
+    }
+    let plain = Appointment { charter: None, ..whole };
+    assert_eq!(borsh::to_vec(&plain).unwrap(), borsh::to_vec(&(1u32, plain.issuer, plain.recovery)).unwrap());
 }

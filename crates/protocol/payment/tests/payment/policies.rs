@@ -232,12 +232,13 @@ fn proofs_beyond_their_limit_are_refused() {
 fn a_rotation_needs_the_next_number_and_the_recovery_policy_without_its_times() {
     let cold: Policy =
         format!("any(all({}), all({}, after(5)))", keys(1..3), signer(ISSUER)).parse().unwrap();
-    let last = Appointment { number: 1, issuer: key(ISSUER).public(), recovery: cold.owner() };
+    let last = Appointment::new(1, key(ISSUER).public(), cold.owner());
+    let earlier = [Issuer::from(&key(ISSUER)).appoint(&ledger().id, last)];
     let follows = |number, policy: &Policy, signers: &[u8], ledger: LedgerId| {
         let appointment = Appointment { number, issuer: key(BOB).public(), ..last };
         let signer = Issuer { policy: policy.clone(), keys: signers.iter().copied().map(key).collect() };
         let proof = signer.prove(&ledger, &appointment.digest()).encode();
-        Rotation { appointment, proof, since_us: None }.follows(&super::ledger().id, &last)
+        Rotation { appointment, proof, since_us: None }.check(&super::ledger(), &earlier).is_ok()
     };
     assert!(follows(2, &cold, &[ALICE, BOB], ledger().id));
     assert!(!follows(3, &cold, &[ALICE, BOB], ledger().id));

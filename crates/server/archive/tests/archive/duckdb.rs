@@ -32,9 +32,10 @@ async fn duckdb_says_who_paid_whom_how_much() {
     let ledger = Ledger { id: LEDGER, issuer: issuer.public() };
     let to = |key: &SecretKey, amount| Output::new(key.public(), Amount::new(amount).unwrap());
     let mint = Draft::mint(0, vec![to(&alice, u64::MAX - 5), to(&alice, 5)]).seal().unwrap();
+    let euro = "EUR".parse().unwrap();
     let pay = Draft::repeatable_transfer(
-        vec![mint.spend(0), mint.spend(1)],
-        vec![to(&bob, 30), to(&alice, u64::MAX - 30)],
+        vec![mint.spend(0), mint.spend(1).of(euro)],
+        vec![to(&bob, 30), to(&alice, u64::MAX - 35), to(&bob, 5).of(euro)],
     );
     let pay =
         Draft { reference: b"invoice 7".into(), ..pay }.seal().unwrap().sign(&ledger, &[&alice]).unwrap();
@@ -62,13 +63,14 @@ async fn duckdb_says_who_paid_whom_how_much() {
     let printed = run(Command::new(python).current_dir(&site.root).args(["-c", SCRIPT, views]).args([
         "SELECT count(*) FROM payments",
         "SELECT lower(hex(signed)), epoch_us(timestamp) FROM payments WHERE serial = 5001",
-        "SELECT payer, owner, amount FROM outputs JOIN (SELECT DISTINCT id, owner AS payer FROM inputs) USING (id)
+        "SELECT payer, owner, amount || asset FROM outputs JOIN (SELECT DISTINCT id, owner AS payer FROM inputs) USING (id)
          ORDER BY amount",
+        "SELECT string_agg(n || asset, ' ' ORDER BY n), (SELECT count(*) FROM outputs WHERE asset = '') FROM inputs",
         "SELECT lower(hex(id)), serial, outputs FROM 'epochs/000000/ids/*/*/*.parquet'",
     ]));
-    let (alice, bob, change) = (alice.public(), bob.public(), u64::MAX - 30);
+    let (alice, bob, change) = (alice.public(), bob.public(), u64::MAX - 35);
     let signed = hex::encode(pay.bytes());
-    let transfers = format!("{alice} {bob} 30\n{alice} {alice} {change}");
+    let transfers = format!("{alice} {bob} 5EUR\n{alice} {bob} 30\n{alice} {alice} {change}");
     let hash = hex::encode(end.hash);
-    assert_eq!(printed, format!("5001\n{signed} 5001\n{transfers}\n{} 9 2\n{hash}\n", row.id));
+    assert_eq!(printed, format!("5001\n{signed} 5001\n{transfers}\n0 1EUR 10002\n{} 9 2\n{hash}\n", row.id));
 }

@@ -75,7 +75,7 @@ impl Harness {
         let began = self.now();
         loop {
             let problems = match self.operator.audit().await {
-                Ok(audit) if audit.claims > 0 || audit.minted != audit.redeemed + audit.unspent => {
+                Ok(audit) if audit.claims > 0 || !audit.balances() => {
                     format!("{audit:?}")
                 }
                 Ok(audit) if !audit.absent.is_empty() => format!("no totals came from {:?}", audit.absent),

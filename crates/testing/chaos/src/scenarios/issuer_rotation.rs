@@ -68,7 +68,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let (ledger, cold) = (harness.cluster.ledger()?, issuer(0));
     let (mut issuers, mut minted) = (vec![Issuer::from(&harness.cluster.issuer()?)], Vec::new());
     let rotation = |number, signer: &Issuer| {
-        let appointment = Appointment { number, issuer: issuer(number).owner(), recovery: cold.owner() };
+        let appointment = Appointment::new(number, issuer(number).owner(), cold.owner());
         Rotation {
             appointment,
             proof: signer.prove(&ledger.id, &appointment.digest()).encode(),

@@ -2,12 +2,14 @@
 //!
 //! The workload is a series of *episodes*. Each is a few related requests, such as several rivals for one coin.
 
+mod assets;
 mod hostile;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_payment::{
-    Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey,
+    Amount, Asset, ClientRequest, Draft, Expiry, Input, Output, Payment, PaymentId, Placement, PublicKey,
+    Sums,
 };
 use tollgate_topology::Timestamp;
 
@@ -63,6 +65,8 @@ pub struct SimWorkload {
     short_lives_from: Option<Timestamp>,
     /// Outputs of acknowledged payments, which no episode has used yet.
     wallet: Vec<Input>,
+    /// Those that may be minted.
+    assets: Vec<Asset>,
     made: Vec<Payment>,
     acknowledged: BTreeSet<PaymentId>,
 }
@@ -78,6 +82,7 @@ impl SimWorkload {
             true_time: START,
             short_lives_from: None,
             wallet: Vec::new(),
+            assets: vec![Asset::FOUNDING],
             made: Vec::new(),
             acknowledged: BTreeSet::new(),
         }
@@ -118,8 +123,8 @@ impl SimWorkload {
 
     pub fn new_mint(&mut self) -> Payment {
         let count = self.rng.number(1..=12);
-        let outputs = self.share_out(1 << 32, count);
-        self.seal(Draft::mint(0, outputs))
+        let (outputs, asset) = (self.share_out(1 << 32, count), self.any_asset());
+        self.seal(Draft::mint(0, outputs.into_iter().map(|it| it.of(asset)).collect()))
     }
 
     fn mint(&mut self) -> Option<Vec<Planned>> {
@@ -139,9 +144,13 @@ impl SimWorkload {
     }
 
     fn redeem(&mut self) -> Option<Vec<Planned>> {
-        let inputs = self.take(2)?;
+        let mut inputs = self.take(2)?;
         let count = self.rng.number(0..=1);
-        let change = self.share_out(inputs[0].amount.get(), count);
+        let mut change = self.outputs_for(&inputs[..1], count);
+        if inputs[0].asset != inputs[1].asset {
+            self.wallet.extend(inputs.pop());
+            change.clear();
+        }
         Some(vec![submit(self.seal(Draft::repeatable_redeem(inputs, change)))])
     }
 
@@ -277,7 +286,7 @@ impl SimWorkload {
     fn expire_too_far_ahead(&mut self) -> Option<Vec<Planned>> {
         let inputs = self.take(2)?;
         self.wallet.extend(&inputs);
-        let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), 1);
+        let outputs = self.outputs_for(&inputs, 1);
         let expiry = Expiry((self.true_time + 2 * MAX_LIFETIME).seconds() as u32);
         Some(vec![submit(self.seal_expiring(Draft::repeatable_transfer(inputs, outputs), expiry))])
     }
@@ -330,10 +339,20 @@ impl SimWorkload {
         let mut seen = BTreeSet::new();
         inputs.retain(|input| seen.insert(input.coin));
         let count = self.rng.pick(&[1, 2, 2, 2, 3]);
-        let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);
+        let outputs = self.outputs_for(&inputs, count);
         let scatters = self.rng.chance(self.scatter_share);
         let placement = if scatters { Placement::Scatter } else { Placement::Follow };
         self.seal(Draft { placement, ..Draft::repeatable_transfer(inputs, outputs) })
+    }
+
+    /// Shares out each asset of the inputs.
+    fn outputs_for(&mut self, inputs: &[Input], count: usize) -> Vec<Output> {
+        let sums = Sums::from_iter(inputs.iter().map(Input::money));
+        sums.iter()
+            .flat_map(|(asset, sum)| {
+                self.share_out(sum as u64, count).into_iter().map(move |it| it.of(asset))
+            })
+            .collect()
     }
 
     fn share_out(&mut self, total: u64, count: usize) -> Vec<Output> {

@@ -26,7 +26,7 @@ pub fn committee(folder: &Path, signers: [u8; 2]) -> (Issuer, Vec<String>) {
 }
 
 pub fn rotation(ledger: Ledger, number: u32, old: &Issuer, new: &Issuer) -> Rotation {
-    let appointment = Appointment { number, issuer: new.owner(), recovery: new.owner() };
+    let appointment = Appointment::new(number, new.owner(), new.owner());
     Rotation { appointment, proof: old.prove(&ledger.id, &appointment.digest()).encode(), since_us: None }
 }
 

@@ -30,7 +30,7 @@ fn a_cluster_on_several_machines_gets_a_recovery_key_outside_the_admins_folder()
         let seed = hex::decode(fs::read_to_string(out.join(file)).unwrap().trim()).unwrap();
         SecretKey::from_seed(&seed.try_into().unwrap()).public()
     });
-    assert_eq!(appointed, Appointment { number: 1, issuer, recovery });
+    assert_eq!(appointed, Appointment::new(1, issuer, recovery));
     let name = tollgate_archive::names::rotation(0, 1);
     assert!(["a", "b"].iter().all(|store| folder.path().join(store).join(&name).exists()));
 }

@@ -7,8 +7,8 @@ use tempfile::TempDir;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Lookup, Store};
 use tollgate_export::*;
 use tollgate_payment::{
-    Address, Appointment, Asset, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy, Proposal,
-    Rotation, SecretKey,
+    Address, Appointment, Asset, Charter, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy,
+    Proposal, Rotation, SecretKey,
 };
 
 use crate::programs::run;
@@ -38,7 +38,7 @@ async fn sound_ledger() -> (Model, Input) {
 }
 
 fn spend(coin: Input) -> Draft {
-    Draft::repeatable_transfer(vec![coin], vec![Output::new(coin.owner, coin.amount)])
+    Draft::repeatable_transfer(vec![coin], vec![coin.output()])
 }
 
 /// Both audits and the exporter must find it.
@@ -163,6 +163,76 @@ async fn a_forged_signature_and_a_false_issuer_are_found() {
     assert_eq!(violation(audit(&model).await), Violation::Forged(payment.id()));
 }
 
+/// A sound ledger, in which the first owner then mints euros and the second redeems them. Returns a coin of 60 euros.
+async fn ledger_with_euros() -> (Model, Input) {
+    let ((mut model, coin), euro) = (sound_ledger().await, "EUR".parse().unwrap());
+    let [issuer, redeemer] = [0, 1].map(|it| model.owners[it].public());
+    let appointment =
+        Appointment { charter: Some(Charter::new(euro, 2, redeemer)), ..Appointment::new(1, issuer, issuer) };
+    let registration =
+        Rotation { since_us: Some(model.now), ..Issuer::from(&model.issuer).appoint(&LEDGER, appointment) };
+    model.archives().await[0].store_rotation(&registration).await.unwrap();
+    let outputs = vec![model.output(60).of(euro), model.output(9).of(euro)];
+    let mint = accept_from(&mut model, 0, Draft::mint(0, outputs));
+    accept_from(&mut model, 1, Draft::redeem(vec![mint.spend(1)], Vec::new()));
+    let exchange =
+        model.sign(&Draft::transfer(vec![coin, mint.spend(0)], vec![mint.output(0), coin.output()]));
+    model.accept(exchange.clone());
+    model.upload_all().await;
+    (model, exchange.payment().spend(0))
+}
+
+fn accept_from(model: &mut Model, issuer: usize, draft: Draft) -> tollgate_payment::Payment {
+    let mut proposal = Issuer::from(&model.owners[issuer]).propose(model.ledger(), draft.seal().unwrap());
+    model.owners.iter().for_each(|key| _ = proposal.sign(key));
+    model.accept(proposal.finish().unwrap());
+    proposal.payment
+}
+
+#[tokio::test]
+async fn each_asset_has_its_own_books_in_an_export_too() {
+    let (model, euros) = ledger_with_euros().await;
+    let books = audit(&model).await.unwrap();
+    assert_eq!(books.totals.supply().get(euros.asset), tollgate_payment::Issued { minted: 69, redeemed: 9 });
+    assert_eq!(books.totals.unspent(), tally(&model.coins_at(model.now)).sums);
+    assert_eq!(model.exporter().await.export_now().await.unwrap(), books);
+    assert_eq!(audit(&model).await.unwrap(), books);
+    model.assert_read_at(model.now).await;
+
+    let (ledger, last) = (model.ledger(), books.totals.last_issuer);
+    assert_eq!(
+        last.unexplained_by(&ledger, &model.source().await.rotations(ledger.issuer).await.unwrap()),
+        None
+    );
+    assert_eq!(
+        last.unexplained_by(&ledger, &[]).map(|it| it.0),
+        Some(euros.asset),
+        "a lost registration shows"
+    );
+}
+
+#[tokio::test]
+async fn a_coin_that_is_spent_as_another_asset_is_found() {
+    let (mut model, euros) = ledger_with_euros().await;
+    model.accept(model.sign(&spend(euros.of(Asset::FOUNDING))));
+    assert_all_find(model, Violation::Misstated(euros.coin)).await;
+}
+
+#[tokio::test]
+async fn a_mint_or_a_redemption_by_another_office_is_found() {
+    for (signer, code, is_mint) in [(1, "EUR", true), (0, "EUR", false), (0, "USD", true), (0, "", true)] {
+        let (mut model, euros) = ledger_with_euros().await;
+        let mint = Draft::mint(0, vec![euros.output().of(code.parse().unwrap())]);
+        let payment = accept_from(
+            &mut model,
+            signer,
+            if is_mint { mint } else { Draft::redeem(vec![euros], Vec::new()) },
+        );
+        model.upload_all().await;
+        assert_eq!(violation(audit(&model).await), Violation::NotIssuer(payment.id()));
+    }
+}
+
 #[tokio::test]
 async fn a_mint_on_the_wrong_side_of_a_rotation_and_a_forged_rotation_are_found() {
     for case in 0..8 {
@@ -173,7 +243,7 @@ async fn a_mint_on_the_wrong_side_of_a_rotation_and_a_forged_rotation_are_found(
         model.accept(issuers[usize::from(is_by_new)].propose(model.ledger(), mint.clone()).finish().unwrap());
         model.upload_all().await;
 
-        let appointment = Appointment { number: 1, issuer: issuers[1].owner(), recovery: issuers[1].owner() };
+        let appointment = Appointment::new(1, issuers[1].owner(), issuers[1].owner());
         let proof = issuers[usize::from(is_forged)].prove(&LEDGER, &appointment.digest()).encode();
         let rotation = Rotation { appointment, proof, since_us: Some(model.now - u64::from(is_after)) };
         model.archives().await[0].store_rotation(&rotation).await.unwrap();
@@ -246,12 +316,14 @@ async fn an_archive_of_version_2_is_read_and_has_the_books_that_its_cluster_had(
     let store = Store::directory(&folder.path().join("archive")).unwrap();
     let source = Source::open(vec![store.clone()], None).await.unwrap();
     let exported = Exporter::new(source.clone(), Worker::ALONE, SMALL).export_now().await.unwrap();
-    let books @ Books { totals, .. } =
-        audit_history(&source, ledger.issuer, folder.path(), SMALL).await.unwrap();
+    let books = audit_history(&source, ledger.issuer, folder.path(), SMALL).await.unwrap();
+    let totals = books.totals.clone();
     assert_eq!((exported, totals.payments, &then["coins"]), (books, 19, &totals.coins().into()));
-    for (name, sum) in
-        [("minted", totals.minted), ("redeemed", totals.redeemed), ("unspent", totals.unspent())]
-    {
+    for (name, sum) in [
+        ("minted", totals.minted),
+        ("redeemed", totals.redeemed),
+        ("unspent", totals.unspent().get(Asset::FOUNDING)),
+    ] {
         assert_eq!(then[name], sum.to_string());
     }
 
@@ -271,7 +343,10 @@ async fn a_stored_export_of_version_4_has_the_coins_of_its_streams() {
     let time = source.lowest_watermark().await.unwrap();
     fs::remove_dir_all(folder.path().join("archive/epochs/000000/streams")).unwrap();
     let books = audit_books(&source, folder.path(), SMALL).await.unwrap();
-    assert_eq!((books.time, books.totals.coins(), books.totals.unspent()), (time, 18, 7467));
+    assert_eq!(
+        (books.time, books.totals.coins(), books.totals.unspent().to_string()),
+        (time, 18, "7467".into())
+    );
 }
 
 fn unpack(names: &[&str]) -> TempDir {

@@ -284,7 +284,7 @@ async fn duckdb_finds_the_same_coins_in_the_payments_and_in_an_export_to_s3() {
         format!("{} {} {} {}\n", it.coin.payment, it.coin.index, it.owner, it.amount)
     };
     let expected: String = model.coins_at(model.now).iter().map(line).collect();
-    assert_eq!(ask("FROM exported ORDER BY ALL"), expected);
+    assert_eq!(ask("SELECT * EXCLUDE asset FROM exported WHERE asset = '' ORDER BY ALL"), expected);
     let unspent = "SELECT id, n, owner, amount FROM outputs
                    ANTI JOIN inputs ON parent = outputs.id AND parent_output = outputs.n ORDER BY ALL";
     assert_eq!(ask(unspent), expected);

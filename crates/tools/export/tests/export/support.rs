@@ -245,7 +245,7 @@ pub fn outputs(payment: &Payment) -> impl Iterator<Item = Input> {
 }
 
 pub fn tally(coins: &[Input]) -> Tally {
-    Tally { coins: coins.len() as u64, amount: coins.iter().map(|it| u128::from(it.amount.get())).sum() }
+    Tally { coins: coins.len() as u64, sums: coins.iter().map(Input::money).collect() }
 }
 
 pub async fn read(unspent: &Unspent, range: impl Into<FineRange>) -> tollgate_export::Result<Vec<Input>> {
