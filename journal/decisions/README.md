@@ -7,6 +7,7 @@
 - [What the archive's routine requests cost](archive-bill.md)
 - [What a shard must know before it drops a record](archive-evidence.md)
 - [The archive's format](archive-format.md)
+- [Several assets in one ledger](assets.md)
 - [What a node writes besides its log](background-writes.md)
 - [Floods and the slowest node](backpressure.md)
 - [Clients that do not make trouble worse](balancing-clients.md)

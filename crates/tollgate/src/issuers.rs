@@ -7,7 +7,7 @@ use tollgate_payment::{Address, Appointment, Charter, Ledger, Rotation};
 
 use crate::operate::{connect, print_json};
 
-/// List the ledger's issuers, past and present. `tollgate proposal rotate` replaces one
+/// List the ledger's assets and their issuers, past and present. `tollgate proposal` registers and replaces them
 #[derive(clap::Args)]
 pub struct Args {
     /// Print one JSON object

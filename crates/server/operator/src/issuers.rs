@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tollgate_admin_api::Issuers;
 use tollgate_api::ApiError;
-use tollgate_payment::{InvalidRotation, Rotation};
+use tollgate_payment::{InvalidRotation, RetryReason, Rotation};
+use tollgate_topology::ASSETS_FORMAT;
 
 use crate::operator::Operator;
 
@@ -22,12 +23,9 @@ pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
     let Some(earlier) = known.get(..rotation.appointment.number.saturating_sub(1) as usize) else {
         return Err(unfinished("this node has not heard of the rotation before that one"));
     };
-    if rotation.appointment.charter.is_some() {
-        return Err(ApiError::new(
-            StatusCode::UNPROCESSABLE_ENTITY,
-            "bad_rotation",
-            "no asset can be registered",
-        ));
+    if rotation.appointment.charter.is_some() && !node.view.borrow().format.uses(ASSETS_FORMAT) {
+        let reason = RetryReason::NotUpgraded;
+        return Err(ApiError::new(StatusCode::CONFLICT, reason.code(), reason));
     }
     rotation.check(&node.ledger, earlier).map_err(|why| {
         let is_forged =

@@ -68,6 +68,11 @@ async fn lost_majority() {
     restore_by("lost-majority").await;
 }
 
+#[tokio::test]
+async fn assets() {
+    restore_by("assets").await;
+}
+
 async fn restore_by(scenario: &str) {
     let (python, _room) = (&*programs::DUCKDB_PYTHON, ROOM.acquire().await);
     let mut chaos = Command::new(CHAOS);

@@ -4,11 +4,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tollgate_admin::Issuers;
 use tollgate_client::index::{Index, LOCAL_INDEX};
 use tollgate_client::wallet::read_policy;
 use tollgate_client::{Client, ConnectArgs};
 use tollgate_durable::Readers;
-use tollgate_payment::{Address, Amount, Appointment, Draft, Input, Output, Payee, Policy, PublicKey};
+use tollgate_payment::{
+    Address, Amount, Appointment, Asset, AssetInfo, Charter, Draft, Input, MAX_DECIMALS, Money, Output,
+    Payee, PaymentKind, Policy, PublicKey,
+};
 
 use super::file::{ProposalFile, Subject};
 use crate::operate::connect;
@@ -21,6 +25,9 @@ pub enum Drafting {
         payee: Payee,
         /// In minor units [default: the request's]
         amount: Option<Amount>,
+        /// The asset to pay in [default: the request's, or else the founding one]
+        #[arg(long, value_name = "CODE")]
+        asset: Option<Asset>,
         /// A note of up to 64 bytes, which is signed with the payment. A request has its own
         #[arg(long, value_name = "TEXT")]
         reference: Option<String>,
@@ -35,6 +42,9 @@ pub enum Drafting {
         to: Address,
         /// In minor units
         amount: Amount,
+        /// The asset [default: the founding one]
+        #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+        asset: Asset,
         /// The issuer's policy, or a file that holds it, unless the issuer is one key
         #[arg(long, value_name = "POLICY", value_parser = read_policy)]
         issuer_policy: Option<Policy>,
@@ -45,7 +55,10 @@ pub enum Drafting {
     Redeem {
         /// In minor units
         amount: Amount,
-        /// The issuer's policy, or a file that holds it, unless the issuer is one key
+        /// The asset [default: the founding one]
+        #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+        asset: Asset,
+        /// The policy of the asset's redeemer, or a file that holds it, unless the redeemer is one key
         #[arg(long, value_name = "POLICY", value_parser = read_policy)]
         issuer_policy: Option<Policy>,
         #[command(flatten)]
@@ -53,12 +66,40 @@ pub enum Drafting {
         #[command(flatten)]
         new: NewPayment,
     },
-    /// Propose to replace the issuer, or the recovery owner. The present recovery owner signs, and an admin submits
+    /// Propose to add an asset to the ledger. The ledger's present issuer signs, and an admin submits
+    Register {
+        /// 1 to 8 capital letters and digits, such as EUR. It can never be changed or removed
+        code: Asset,
+        /// How many digits of an amount are decimals: with 2, 1250 minor units are 12.50. It can never be changed
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_DECIMALS)))]
+        decimals: u8,
+        /// The address that may mint it
+        #[arg(long, value_name = "ADDRESS")]
+        issuer: Address,
+        /// The address that signs its redemptions [default: its issuer]
+        #[arg(long, value_name = "ADDRESS")]
+        redeemer: Option<Address>,
+        /// The address that alone may replace those two. If its keys are lost, nobody can
+        #[arg(long, value_name = "ADDRESS")]
+        recovery: Address,
+        /// The policy of the ledger's issuer, or a file that holds it, unless that issuer is one key
+        #[arg(long, value_name = "POLICY", value_parser = read_policy)]
+        signed_by: Option<Policy>,
+        #[command(flatten)]
+        new: NewFile,
+    },
+    /// Propose to replace an asset's issuer, redeemer or recovery owner. The present recovery owner signs, and an admin submits
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Rotate {
+        /// The asset [default: the founding one]
+        #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+        asset: Asset,
         /// The address that may mint from then on [default: as now]
         #[arg(long, value_name = "ADDRESS", group = "change")]
         issuer: Option<Address>,
+        /// The address that signs redemptions from then on [default: as now, or the new issuer if the old one redeemed]
+        #[arg(long, value_name = "ADDRESS", group = "change")]
+        redeemer: Option<Address>,
         /// The address that alone may sign the next rotation. If its keys are lost, there is none [default: as now]
         #[arg(long, value_name = "ADDRESS", group = "change")]
         recovery: Option<Address>,
@@ -100,9 +141,11 @@ pub struct NewFile {
 
 pub async fn run(command: Drafting) -> Result<()> {
     match command {
-        Drafting::Pay { payee, amount, reference, source, new } => {
-            let (owner, amount, reference) = match payee {
-                Payee::Address(address) => (address.0, amount, reference.unwrap_or_default()),
+        Drafting::Pay { payee, amount, asset, reference, source, new } => {
+            let (owner, amount, asset, reference) = match payee {
+                Payee::Address(address) => {
+                    (address.0, amount, asset.unwrap_or_default(), reference.unwrap_or_default())
+                }
                 Payee::Request(request) => {
                     ensure!(
                         request.ledger() == new.client()?.ledger().await?.id,
@@ -113,40 +156,69 @@ pub async fn run(command: Drafting) -> Result<()> {
                         amount.zip(request.amount()).is_none_or(|(given, due)| given == due),
                         "the request is for another amount"
                     );
-                    (request.address().0, amount.or(request.amount()), request.reference().into())
+                    ensure!(asset.is_none_or(|it| it == request.asset()), "the request is for another asset");
+                    (
+                        request.address().0,
+                        amount.or(request.amount()),
+                        request.asset(),
+                        request.reference().into(),
+                    )
                 }
             };
-            let payee = Output::new(owner, amount.context("say how much to pay")?);
-            let (inputs, change) = source.choose(&new, payee.amount).await?;
+            let payee = Output::new(owner, amount.context("say how much to pay")?).of(asset);
+            let (inputs, change) = source.choose(&new, payee.money()).await?;
             let transfer = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
             new.write(Draft { reference: reference.into(), ..transfer }, vec![source.from], None).await
         }
-        Drafting::Mint { to, amount, issuer_policy, new } => {
-            let mint = Draft::mint(rand::random(), vec![Output::new(to.0, amount)]);
+        Drafting::Mint { to, amount, asset, issuer_policy, new } => {
+            let mint = Draft::mint(rand::random(), vec![Output::new(to.0, amount).of(asset)]);
             new.write(mint, Vec::new(), issuer_policy).await
         }
-        Drafting::Redeem { amount, issuer_policy, source, new } => {
-            let (inputs, change) = source.choose(&new, amount).await?;
+        Drafting::Redeem { amount, asset, issuer_policy, source, new } => {
+            let (inputs, change) = source.choose(&new, Money { amount, asset }).await?;
             new.write(Draft::redeem(inputs, Vec::from_iter(change)), vec![source.from], issuer_policy).await
         }
-        Drafting::Rotate { issuer, recovery, signed_by, new } => {
+        Drafting::Register { code, decimals, issuer, redeemer, recovery, signed_by, new } => {
             let known = connect(&new.connect).await?.issuers().await?;
-            let last = Appointment::latest(&known.ledger, &known.rotations);
+            ensure!(!code.is_founding(), "an asset needs a code");
+            let is_new = Appointment::latest_of(code, &known.ledger, &known.rotations).is_none();
+            ensure!(
+                is_new,
+                "{code} is already registered; `proposal rotate --asset {code}` replaces its keys"
+            );
+            let charter = Some(Charter::new(code, decimals, redeemer.unwrap_or(issuer).0));
+            let appointment = Appointment {
+                charter,
+                ..Appointment::new(known.rotations.len() as u32 + 1, issuer.0, recovery.0)
+            };
+            new.write_rotation(&known, appointment, signed_by, "the ledger's issuer")
+        }
+        Drafting::Rotate { asset, issuer, redeemer, recovery, signed_by, new } => {
+            let known = connect(&new.connect).await?.issuers().await?;
+            let last = Appointment::latest_of(asset, &known.ledger, &known.rotations)
+                .with_context(|| unregistered(asset))?;
+            let old @ AssetInfo { decimals, .. } = last.info();
             ensure!(
                 recovery.is_some() || last.recovery != last.issuer,
                 "the old issuer is also the recovery owner, and could appoint itself again; give --recovery too"
             );
+            let issuer = issuer.map_or(old.issuer, |it| it.0);
+            let redeemer =
+                redeemer.map_or(if old.redeemer == old.issuer { issuer } else { old.redeemer }, |it| it.0);
             let appointment = Appointment {
-                number: last.number + 1,
-                charter: None,
-                issuer: issuer.map_or(last.issuer, |it| it.0),
+                number: known.rotations.len() as u32 + 1,
+                issuer,
                 recovery: recovery.map_or(last.recovery, |it| it.0),
+                charter: (!asset.is_founding() || redeemer != issuer)
+                    .then_some(Charter::new(asset, decimals, redeemer)),
             };
-            let policies = vec![policy_of(last.recovery, signed_by, "the recovery owner")?];
-            let subject = Subject::Rotation { appointment, signer: last.recovery };
-            new.write(&ProposalFile::new(known.ledger, subject, policies))
+            new.write_rotation(&known, appointment, signed_by, "the recovery owner")
         }
     }
+}
+
+fn unregistered(asset: Asset) -> String {
+    format!("the asset {asset} is not registered")
 }
 
 fn policy_of(owner: PublicKey, given: Option<Policy>, role: &str) -> Result<Policy> {
@@ -157,15 +229,20 @@ fn policy_of(owner: PublicKey, given: Option<Policy>, role: &str) -> Result<Poli
 
 impl Source {
     /// The coins to spend, and the change.
-    async fn choose(&self, new: &NewPayment, amount: Amount) -> Result<(Vec<Input>, Option<Output>)> {
-        let (index, owner) = (Index::new(new.file.connect.endpoint(&self.index)?)?, self.from.owner());
+    async fn choose(
+        &self,
+        new: &NewPayment,
+        due @ Money { amount, asset }: Money,
+    ) -> Result<(Vec<Input>, Option<Output>)> {
+        let (index, owner) =
+            (Index::new(new.file.connect.endpoint(&self.index)?)?.of(asset), self.from.owner());
         index.check_ledger(new.client()?.ledger().await?.id).await?;
         let coins = index.coins_for(Address(owner), amount).await?;
         let held: u128 = coins.iter().map(|coin| u128::from(coin.amount.get())).sum();
         let change = held.checked_sub(amount.get().into()).with_context(|| {
-            format!("{amount} is needed, and the largest coins of {} give {held}", Address(owner))
+            format!("{due} is needed, and the largest coins of {} give {held}", Address(owner))
         })?;
-        Ok((coins, Amount::new(change.try_into()?).map(|amount| Output::new(owner, amount))))
+        Ok((coins, Amount::new(change.try_into()?).map(|amount| Output::new(owner, amount).of(asset))))
     }
 }
 
@@ -181,9 +258,17 @@ impl NewPayment {
         issuer_policy: Option<Policy>,
     ) -> Result<()> {
         let client = self.client()?;
-        let (body, issuer) = (draft.expiring(client.expiry().await?).seal()?, client.issuer().await?);
+        let body = draft.expiring(client.expiry().await?).seal()?;
+        let (assets, asset) = (client.assets().await?, body.first_asset());
+        let offices = assets.iter().find(|it| it.asset == asset).with_context(|| unregistered(asset))?;
+        let issuer = offices.signer(body.kind());
         if body.needs_issuer() {
-            policies.push(policy_of(issuer, issuer_policy, "the issuer")?);
+            let role = if body.kind() == PaymentKind::Redeem && issuer != offices.issuer {
+                "the redeemer"
+            } else {
+                "the issuer"
+            };
+            policies.push(policy_of(issuer, issuer_policy, role)?);
         }
         self.file.write(&ProposalFile::new(
             client.ledger().await?,
@@ -194,6 +279,18 @@ impl NewPayment {
 }
 
 impl NewFile {
+    fn write_rotation(
+        &self,
+        known: &Issuers,
+        appointment: Appointment,
+        policy: Option<Policy>,
+        role: &str,
+    ) -> Result<()> {
+        let signer = appointment.signer(&known.ledger, &known.rotations)?;
+        let subject = Subject::Rotation { appointment, signer, has_charter: appointment.charter.is_some() };
+        self.write(&ProposalFile::new(known.ledger, subject, vec![policy_of(signer, policy, role)?]))
+    }
+
     /// It replaces no file, since that may be a proposal whose payment is in doubt.
     fn write(&self, proposal: &ProposalFile) -> Result<()> {
         let create =

@@ -34,6 +34,9 @@ pub enum Subject {
     Rotation {
         appointment: Appointment,
         signer: PublicKey,
+        /// Whether the appointment has one. deabbc1e refuses this field, and would pass over the charter itself.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        has_charter: bool,
     },
 }
 
@@ -98,10 +101,10 @@ impl ProposalFile {
             Subject::Payment { ref body, issuer } => Complete::Payment(
                 Proposal { ledger, payment: body.clone(), issuer, policies, signatures }.finish()?,
             ),
-            Subject::Rotation { appointment, signer } => {
+            Subject::Rotation { appointment, signer, .. } => {
                 let mut proofs = policies.into_iter().map(|policy| Proof::new(policy, &signatures));
                 let proof = proofs.find(|proof| proof.authorizes(signer, &ledger.id, &self.digest()));
-                let proof = proof.context("the recovery owner's policy needs more signatures")?.encode();
+                let proof = proof.context("its signer's policy needs more signatures")?.encode();
                 Complete::Rotation(Rotation { appointment, proof, since_us: None })
             }
         })

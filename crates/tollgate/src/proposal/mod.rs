@@ -1,4 +1,4 @@
-//! `tollgate proposal`: payments and rotations whose signers are on several machines.
+//! `tollgate proposal`: payments, registrations and rotations whose signers are on several machines.
 
 mod drafting;
 mod file;
@@ -24,7 +24,7 @@ Example:
   tollgate proposal sign rent.json --key ann/key        # on each signer's machine
   tollgate proposal submit rent.json";
 
-/// Gather signatures for a policy's payment, or to replace the issuer
+/// Gather signatures for a policy's payment, to register an asset, or to replace an issuer
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLE)]
 pub enum ProposalCommand {

@@ -4,6 +4,7 @@
 //!
 //! Every process runs with its clock set back to just after the data was written, so no certificate or payment has expired.
 
+mod assets;
 mod covered;
 mod unattended_raise;
 

@@ -13,7 +13,7 @@ use tollgate_client::{Client, Endpoint, Error};
 use tollgate_index_rig::IndexProcess;
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
-    Amount, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
+    Amount, Asset, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
 };
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
@@ -117,6 +117,14 @@ impl TestCluster {
             expiry: *EXPIRY,
             ..Draft::repeatable_transfer(inputs.to_vec(), vec![to(&self.alice, sum)])
         }
+    }
+
+    /// Registers an asset with two decimals, which the cluster's issuer mints and redeems. So [`Self::sign`] serves for it.
+    pub async fn register(&self, code: &str) -> Asset {
+        let (asset, issuer) = (code.parse().unwrap(), (&self.issuer).into());
+        eventually("the registration", async || self.admin(0).register_own(&issuer, asset, 2).await.ok())
+            .await;
+        asset
     }
 
     /// Coins of 10, each from a mint of its own, and so on any shards.

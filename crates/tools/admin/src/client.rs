@@ -8,7 +8,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_admin_api::{CHALLENGE_HEADER, PROOF_HEADER, Statement, request_statement};
 use tollgate_client::Endpoint;
-use tollgate_payment::{PaymentId, Rotation};
+use tollgate_payment::{Appointment, Asset, Charter, Issuer, PaymentId, Rotation};
 use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
@@ -163,6 +163,19 @@ impl Admin {
     /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated.
     pub async fn rotate(&self, rotation: &Rotation) -> Result<(), Error> {
         self.act(self.request(Method::POST, "/v1/admin/issuers").json(rotation)).await
+    }
+
+    /// Registers an asset that the ledger's present `issuer` also mints, redeems and recovers. That suits a test or a benchmark.
+    pub async fn register_own(&self, issuer: &Issuer, asset: Asset, decimals: u8) -> Result<(), Error> {
+        let (known, owner) = (self.issuers().await?, issuer.owner());
+        let new = Appointment {
+            charter: Some(Charter::new(asset, decimals, owner)),
+            ..Appointment::new(known.rotations.len() as u32 + 1, owner, owner)
+        };
+        // An earlier call may have begun it.
+        let begun = Appointment::latest_of(asset, &known.ledger, &known.rotations)
+            .filter(|it| it.info() == new.info());
+        self.rotate(&issuer.appoint(&known.ledger.id, begun.unwrap_or(new))).await
     }
 
     /// Starts to empty the node with this name or ID.

@@ -13,7 +13,7 @@ use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256, Sha512};
 use tollgate_payment::{
-    Amount, CoinId, Draft, Expiry, Input, Ledger, MAX_OUTPUTS, Output, Payment, PaymentId, PublicKey,
+    Amount, Asset, CoinId, Draft, Expiry, Input, Ledger, MAX_OUTPUTS, Output, Payment, PaymentId, PublicKey,
     SecretKey,
 };
 
@@ -54,6 +54,7 @@ pub struct Stock {
     /// What the keys of a [guarded](Stock::guarded) stock follow from.
     secret: Option<[u8; 32]>,
     coins: u64,
+    asset: Asset,
     /// The expiry of all the mints. It is part of every starting coin's ID.
     expiry: Expiry,
     owners: Vec<Keys>,
@@ -106,6 +107,7 @@ impl Stock {
             seed,
             secret,
             coins,
+            asset: Asset::FOUNDING,
             expiry,
             owners,
             owners_by_key: OnceLock::new(),
@@ -117,6 +119,11 @@ impl Stock {
     /// one import.
     pub fn expiring(self, expiry: Expiry) -> Self {
         Self { expiry, ..self }
+    }
+
+    /// Sets the asset of every coin, which is otherwise the founding one.
+    pub fn of(self, asset: Asset) -> Self {
+        Self { asset, ..self }
     }
 
     pub fn expiry(&self) -> Expiry {
@@ -166,9 +173,8 @@ impl Stock {
     }
 
     fn mint_of(&self, nonce: u64, coins: Range<u64>) -> Draft {
-        let outputs = coins.map(|coin| {
-            Output::new(self.public_key((coin % u64::from(self.owners())) as Owner), self.amount(coin))
-        });
+        let outputs =
+            coins.map(|coin| self.output((coin % u64::from(self.owners())) as Owner, self.amount(coin)));
         Draft::mint(nonce, outputs.collect()).expiring(self.expiry)
     }
 
@@ -193,7 +199,11 @@ impl Stock {
     }
 
     pub(crate) fn input(&self, coin: &StockCoin) -> Input {
-        Input::new(coin.id, self.public_key(coin.owner), coin.amount)
+        self.output(coin.owner, coin.amount).at(coin.id)
+    }
+
+    pub(crate) fn output(&self, owner: Owner, amount: Amount) -> Output {
+        Output::new(self.public_key(owner), amount).of(self.asset)
     }
 
     /// The reverse of [`Stock::input`].

@@ -16,8 +16,8 @@ use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_client::{Client, ConnectionError, Endpoint, PaymentState, Present, Timeouts, id_at};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, RetryReason, SignedPayment,
-    Verdict,
+    Asset, ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, PaymentKind,
+    RetryReason, SignedPayment, Verdict,
 };
 
 use crate::once::{ListVersion, MintService};
@@ -51,7 +51,7 @@ fn weight(coins: u16) -> usize {
 
 type RequestChunk = Vec<(MintRequest, ClientRequest<Bytes>)>;
 
-/// Signs and submits the mints, and returns when all are accepted. It fails if one expires.
+/// Signs and submits mints of one asset, and returns when all are accepted. It fails if one expires.
 pub async fn mint_all(
     endpoints: &[Endpoint],
     ledger: Ledger,
@@ -59,7 +59,9 @@ pub async fn mint_all(
     mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let mut minter = Minter::connect(endpoints, ledger, issuer, progress).await?;
+    let mut mints = mints.peekable();
+    let asset = mints.peek().and_then(|it| it.as_ref().ok()).map(Payment::first_asset).unwrap_or_default();
+    let mut minter = Minter::connect_for(asset, endpoints, ledger, issuer, progress).await?;
     minter.sign_and_submit(mints, |_| bail!("the mints expired before all were accepted")).await
 }
 
@@ -74,28 +76,41 @@ pub struct Minter {
     client: Client,
     ledger: Ledger,
     issuer: Issuer,
+    asset: Asset,
     most_open: usize,
     /// When each answer of the last [`WINDOW`] came, repeated for its weight.
     recent: VecDeque<Instant>,
     progress: ProgressBar,
 }
 
-async fn ensure_is_current(issuer: &Issuer, client: &Client) -> Result<()> {
-    let current = client.issuer_expecting(issuer.owner()).await?;
+async fn ensure_is_current(issuer: &Issuer, asset: Asset, client: &Client) -> Result<()> {
+    let current = client.authority_expecting(asset, PaymentKind::Mint, issuer.owner()).await?;
+    let current = current.with_context(|| format!("the asset {asset} is not registered"))?;
     ensure!(issuer.owner() == current, "this key is not the issuer's, which is {current}");
     Ok(())
 }
 
 impl Minter {
-    /// `progress` counts the coins of accepted mints.
+    /// For the founding asset.
     pub async fn connect(
         endpoints: &[Endpoint],
         ledger: Ledger,
         issuer: impl Into<Issuer>,
         progress: &ProgressBar,
     ) -> Result<Self> {
+        Self::connect_for(Asset::FOUNDING, endpoints, ledger, issuer, progress).await
+    }
+
+    /// `progress` counts the coins of accepted mints.
+    pub async fn connect_for(
+        asset: Asset,
+        endpoints: &[Endpoint],
+        ledger: Ledger,
+        issuer: impl Into<Issuer>,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
         let (issuer, client) = (issuer.into(), Client::new(endpoints.to_vec())?.with_deadline(GIVE_UP_AFTER));
-        ensure_is_current(&issuer, &client).await?;
+        ensure_is_current(&issuer, asset, &client).await?;
         let policy = Policy::balanced(endpoints, LINKS);
         Ok(Self {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
@@ -105,6 +120,7 @@ impl Minter {
             client,
             ledger,
             issuer,
+            asset,
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
             recent: VecDeque::new(),
             progress: progress.clone(),
@@ -159,7 +175,7 @@ impl Minter {
         chunks: Receiver<RequestChunk>,
         mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
     ) -> Result<()> {
-        let Self { dispatcher, recent, most_open, issuer, client, .. } = self;
+        let Self { dispatcher, recent, most_open, issuer, asset, client, .. } = self;
         let (mut last_answer, mut open, mut refusals) = (Instant::now(), 0, None);
         loop {
             for reply in dispatcher.collect() {
@@ -176,7 +192,7 @@ impl Minter {
             // The issuer may have been replaced meanwhile, or just before the first check.
             let refused = dispatcher.setbacks.retries.get(&RetryReason::NotIssuer).copied();
             if std::mem::replace(&mut refusals, refused) != refused {
-                ensure_is_current(issuer, client).await?;
+                ensure_is_current(issuer, *asset, client).await?;
             }
             if last_answer.elapsed() > GIVE_UP_AFTER {
                 let commonest = dispatcher.setbacks.retries.iter().max_by_key(|(_, count)| **count);

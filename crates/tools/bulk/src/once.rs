@@ -1,7 +1,8 @@
 //! Minting each row of a list exactly once, with no record of earlier runs and no clock.
 //!
 //! Each row has a mint of its own, which depends on nothing but the row, the name of its set, and how many identical rows
-//! come before it. So lists that are ordered differently, or that overlap, agree on the mints that they share.
+//! come before it. So lists that are ordered differently, or that overlap, agree on the mints that they share. A list has one asset,
+//! and each asset has its own sets.
 //!
 //! A mint has no inputs, so nothing stops two copies with different expiries from both being accepted. Here the
 //! expiries come from a fixed series, the *ladder*. It has one expiry, or *rung*, every five minutes. One rule holds:
@@ -29,7 +30,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tollgate_payment::{Amount, CoinId, Draft, Expiry, Input, Output, Payment, PaymentKind, PublicKey};
+use tollgate_payment::{
+    Amount, Asset, CoinId, Draft, Expiry, Input, Output, Payment, PaymentKind, PublicKey,
+};
 
 use crate::set_name::{SetReference, in_capitals, set_reference};
 
@@ -84,11 +87,12 @@ fn row_count(version: ListVersion) -> u64 {
     u64::from_be_bytes(*version.first_chunk().expect("a version has 32 bytes"))
 }
 
-/// The rows of one run, and what has become of them. It takes 64 bytes for each.
+/// The rows of one run, and what has become of them. It takes 72 bytes for each.
 pub struct ImportRows {
     /// In the order of their keys.
     rows: Vec<Row>,
     set: SetReference,
+    asset: Asset,
     /// The spellings of a name share their turns.
     name_in_capitals: String,
     version: ListVersion,
@@ -148,11 +152,14 @@ impl ImportRows {
         for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
             identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
         }
+        let asset = rows.first().map_or(Asset::FOUNDING, |row| row.output.asset);
+        ensure!(rows.iter().all(|row| row.output.asset == asset), "a set has only one asset");
         let (set, name_in_capitals) = (set_reference(set), in_capitals(set));
         Ok(Self {
             version: version_of(set, &rows),
             rows,
             set,
+            asset,
             name_in_capitals,
             fed: 0,
             complete: 0,
@@ -186,7 +193,8 @@ impl ImportRows {
 
     /// Whether this set would give `coin` to the first of its rows with this output.
     pub(crate) fn is_first_coin(&self, output: Output, coin: CoinId) -> bool {
-        mint(self.set, output, 0, coin.payment.expiry()).is_ok_and(|mint| mint.id().coin(0) == coin)
+        mint(self.set, output.of(self.asset), 0, coin.payment.expiry())
+            .is_ok_and(|mint| mint.id().coin(0) == coin)
     }
 
     /// Each row with its coin, in the order in which they were given. Every row must have been minted.
@@ -200,18 +208,20 @@ impl ImportRows {
 
     /// Takes note of an accepted payment, if it may be an import's mint or spend the coin of one.
     fn note(&mut self, payment: &Payment) {
-        payment.inputs().for_each(|input| self.note_spend(input));
+        let asset = self.asset;
+        payment.inputs().filter(|it| it.asset == asset).for_each(|input| self.note_spend(input));
         if let Ok(set) = SetReference::try_from(payment.reference())
             && payment.kind() == PaymentKind::Mint
             && payment.output_count() == 1
+            && payment.first_asset() == asset
         {
             self.note_mint(set, payment.output(0), payment.nonce(), payment.expiry());
         }
     }
 
     /// A spent coin proves its mint. It is compared with the coins of its identical rows, and of one more, which the list may lack.
-    fn note_spend(&mut self, Input { coin, owner, amount, .. }: Input) {
-        let (set, output, rung) = (self.set, Output::new(owner, amount), coin.payment.expiry());
+    fn note_spend(&mut self, input @ Input { coin, .. }: Input) {
+        let (set, output, rung) = (self.set, input.output(), coin.payment.expiry());
         if coin.index > 0 || !rung.0.is_multiple_of(self.ladder.step_seconds) {
             return;
         }
@@ -327,11 +337,14 @@ async fn take_turn(
     approve: impl Fn(&ImportRows) -> Result<()>,
 ) -> Result<bool> {
     let others = |rows: &ImportRows| rows.missing.len() + rows.other_sets.len();
+    // No name has the byte 0xff, and the founding asset's turns are those of earlier releases.
+    let asset = &if rows.asset.is_founding() { Vec::new() } else { [&[0xff], rows.asset.code()].concat() };
     for turn in 0_u64.. {
         approve(rows)?;
         let key = Sha256::new_with_prefix(TURN_DOMAIN)
             .chain_update(turn.to_be_bytes())
-            .chain_update(&rows.name_in_capitals);
+            .chain_update(&rows.name_in_capitals)
+            .chain_update(asset);
         let Some(holder) = service.reserve(key.finalize().into(), rung, rows.version).await? else { break };
         if holder == rows.version {
             return Ok(true);

@@ -48,9 +48,8 @@ pub struct Fields {
     outputs: Vec<OutputFields>,
     #[serde(default)]
     reference: Hex,
-    #[serde(default, deserialize_with = "present")]
-    #[schema(value_type = text::TransferKey)]
-    key: Option<TransferKey>,
+    #[serde(default)]
+    key: text::TransferKey,
     /// One from each distinct owner, in the order of their first inputs. Then the issuer's, unless it is a transfer.
     /// Send a payment that has proofs as `encoded`.
     signatures: Vec<Signature>,
@@ -123,7 +122,7 @@ impl Fields {
             inputs,
             outputs,
             reference: self.reference.0,
-            key: self.key,
+            key: TransferKey::new(self.key.0),
         };
         let signatures: Vec<_> = self.signatures.into_iter().map(|signature| signature.0).collect();
         use InvalidPayment::{Overflow, Unbalanced, WeakOwner};
@@ -142,13 +141,6 @@ fn to_amount(amount: Decimal, if_zero: InvalidPayment) -> Result<Amount, ApiErro
 /// Takes only `"mint"`, where serde would also take `{"mint": null}`.
 fn from_name<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
     T::deserialize(serde::de::IntoDeserializer::into_deserializer(String::deserialize(deserializer)?))
-}
-
-/// Refuses `null`, as the schema does.
-fn present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    T::deserialize(deserializer).map(Some)
 }
 
 /// Also takes `300.0`, which JSON Schema counts as an integer.

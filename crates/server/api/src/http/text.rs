@@ -35,10 +35,10 @@ pub struct Amount(());
 #[schema(value_type = String, pattern = "^([A-Z][A-Z0-9]{0,7})?$", example = "EUR")]
 pub struct Asset(());
 
-/// 16 bytes in hexadecimal, not all zero.
-#[derive(ToSchema)]
+/// 16 bytes in hexadecimal. All zeros is the same as no key.
+#[derive(Default, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
-pub struct TransferKey(());
+pub struct TransferKey(#[serde(with = "hex")] pub [u8; 16]);
 
 /// Bytes in hexadecimal.
 #[derive(Default, Deserialize, ToSchema)]

@@ -116,7 +116,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
 }
 
 /// Returns once the first shard has split.
-async fn begin_splits(harness: &mut Harness) -> Result<()> {
+pub(super) async fn begin_splits(harness: &mut Harness) -> Result<()> {
     let (shards, split_coins) =
         (harness.operator.status().await?.shards.len(), (harness.report.coins / 32).max(1));
     harness.operator.configure(|settings| settings.split_coins = split_coins).await?;
@@ -231,7 +231,7 @@ async fn check(
     at_once(&mints, check_one).await.into_iter().filter_map(Result::transpose).collect()
 }
 
-async fn restore(old: &LocalCluster) -> Result<LocalCluster> {
+pub(super) async fn restore(old: &LocalCluster) -> Result<LocalCluster> {
     let printed = tollgate(old, &["restore", "plan", "--retire"]).await?;
     let hash = printed.split_whitespace().skip_while(|word| *word != "--approve").nth(1);
     let plan = old.dir().join("restore-plan.json").display().to_string();
@@ -266,7 +266,7 @@ async fn check_restored(
 }
 
 /// Audits until the archive's lowest watermark has passed every mint.
-async fn audit_archive(harness: &mut Harness, cluster: &LocalCluster) -> Result<()> {
+pub(super) async fn audit_archive(harness: &mut Harness, cluster: &LocalCluster) -> Result<()> {
     let (began, end_us) = (harness.now(), std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64);
     loop {
         let audit: serde_json::Value =

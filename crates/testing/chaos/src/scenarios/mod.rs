@@ -5,6 +5,7 @@
 //! to record when they took a majority away, since that restarts the 10 s that a claim is allowed.
 
 mod archive_outage;
+mod assets;
 mod bad_days;
 mod clock_jump;
 mod corrupt_disk;
@@ -82,6 +83,7 @@ pub const ALL: &[Scenario] = &[
     rolling_upgrade::SCENARIO,
     upgrade::SCENARIO,
     issuer_rotation::SCENARIO,
+    assets::SCENARIO,
     relays::SCENARIO,
     team_leaders::SCENARIO,
     zone_at_peak::SCENARIO,

@@ -7,7 +7,7 @@ use tollgate_payment::{Address, Appointment, Draft, Issuer, Ledger, Rotation};
 
 use super::*;
 
-fn key(who: u8) -> SecretKey {
+pub fn key(who: u8) -> SecretKey {
     SecretKey::from_seed(&[who; 32])
 }
 
@@ -30,7 +30,7 @@ pub fn rotation(ledger: Ledger, number: u32, old: &Issuer, new: &Issuer) -> Rota
     Rotation { appointment, proof: old.prove(&ledger.id, &appointment.digest()).encode(), since_us: None }
 }
 
-fn run(cluster: &TestCluster, words: &str, flags: &[String]) -> Result<String, String> {
+pub fn run(cluster: &TestCluster, words: &str, flags: &[String]) -> Result<String, String> {
     let mut command = cluster.local.command();
     command.current_dir(cluster.local.dir()).args(words.split_whitespace()).args(flags);
     let (output, text) = (command.output().unwrap(), |bytes| String::from_utf8(bytes).unwrap());

@@ -1,5 +1,6 @@
 //! `tollgate restore`, as an operator uses it.
 
+mod assets;
 mod before_moves;
 mod disks;
 mod following;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::value_parser;
 use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::IssuerArgs;
-use tollgate_payment::DEFAULT_LIFETIME;
+use tollgate_payment::{Asset, DEFAULT_LIFETIME};
 use tollgate_trace::Sampling;
 
 use super::report;
@@ -50,6 +50,9 @@ pub(super) struct BenchOptions {
     /// How many coins to start with
     #[arg(long, default_value_t = 2_000_000)]
     pub coins: u64,
+    /// The asset to pay in, which a local cluster registers [default: the founding one]
+    #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+    pub asset: Asset,
     /// How many more coins to import, which the load never spends. Wide mints create them many times faster
     #[arg(long, default_value_t = 0, value_name = "COINS")]
     pub idle_coins: u64,

@@ -65,6 +65,11 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
     let mut session = BenchSession::open(options, &workload).await?;
     session.check_room(&workload).await?;
 
+    if let Some(cluster) = session.cluster.as_ref().filter(|_| !options.asset.is_founding()) {
+        session.admins[session.endpoints[0].url()]
+            .register_own(&(&cluster.issuer()?).into(), options.asset, 2)
+            .await?;
+    }
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let stock = match session.cluster {
@@ -75,7 +80,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
         }
     };
     let expiry = options.remote.import_expiry.map_or(stock.expiry(), Expiry);
-    let stock = Arc::new(stock.expiring(expiry));
+    let stock = Arc::new(stock.expiring(expiry).of(options.asset));
     let mut load =
         Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options, &workload))?;
     let notes = options.remote.resume.as_deref();
@@ -105,6 +110,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
             .chain(
                 options.local.stores.first().map(|_| format!("--stores {}", options.local.stores.join(" "))),
             )
+            .chain((!options.asset.is_founding()).then(|| format!("--asset {}", options.asset)))
             .chain(options.local.store_latency_ms.map(|ms| format!("--store-latency-ms {ms}")))
             .collect(),
         import_s,

@@ -1,10 +1,11 @@
 //! Whether a file agrees with what the ledger has minted already. A mint cannot be undone, so a conflict is refused.
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_payment::{Address, Output};
+use tollgate_payment::{Address, Asset, AssetInfo, Output};
 
 use super::amount::AmountFormat;
 use super::listed;
+use super::table::CoinTable;
 use crate::once::ImportRows;
 use crate::set_name::find_spelling;
 
@@ -42,5 +43,32 @@ pub(super) fn check_name(name: &str, rows: &ImportRows) -> Result<()> {
         );
     }
     ensure!(name == name.trim(), "the set's name begins or ends with a space");
+    Ok(())
+}
+
+/// Fails if the file or its decimals seem to be of another asset. A column may call the founding asset anything but a registered code.
+pub(super) fn check_asset(
+    table: &CoinTable,
+    asset: Asset,
+    format: AmountFormat,
+    registered: &[AssetInfo],
+) -> Result<()> {
+    let is_other = |named: &str| match asset.is_founding() {
+        true => registered.iter().any(|it| it.asset.code() == named.as_bytes()),
+        false => asset.code() != named.as_bytes(),
+    };
+    if let Some((named, line)) = table.named_assets.iter().filter(|it| is_other(it.0)).min_by_key(|it| it.1) {
+        bail!(
+            "line {line} is in {named:?}. An import mints one asset, which --asset names, so give each a file of its own"
+        );
+    }
+    if let Some(AssetInfo { decimals, .. }) =
+        registered.iter().find(|it| it.asset == asset && !asset.is_founding())
+    {
+        ensure!(
+            format.decimals.is_none_or(|it| it == *decimals),
+            "{asset} has {decimals} decimals; correct --decimals, or leave it out for minor units"
+        );
+    }
     Ok(())
 }

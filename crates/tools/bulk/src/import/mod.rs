@@ -16,6 +16,7 @@ use clap::builder::NonEmptyStringValueParser;
 use indicatif::HumanCount;
 use serde_json::json;
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
+use tollgate_payment::Asset;
 
 use self::amount::AmountFormat;
 use self::coin_list::CoinList;
@@ -48,6 +49,9 @@ pub struct Args {
     /// both is minted only once
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     set: Option<String>,
+    /// The asset of every coin. Each asset has its own sets [default: the founding one]
+    #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
+    asset: Asset,
     /// Where to write the rows with their coin IDs. Only an earlier list of this set is replaced [default: FILE with the extension .coins.csv]
     #[arg(long, value_name = "FILE")]
     coins_out: Option<PathBuf>,
@@ -84,7 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
         println!("{outcome}");
         return Ok(());
     }
-    let what = format!("{} coins worth {} minor units", HumanCount(coins), HumanCount(total));
+    let of = if args.asset.is_founding() { String::new() } else { format!(" of {}", args.asset) };
+    let what = format!("{} coins worth {} minor units{of}", HumanCount(coins), HumanCount(total));
     match earlier {
         None => println!("The file is good: {what}."),
         Some(_) => println!("Imported {what} in {seconds:.1} s. Their IDs are in {}.", coins_out.display()),
@@ -103,7 +108,9 @@ impl Args {
     fn read(&self) -> Result<CoinTable> {
         let file =
             std::fs::read(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
-        let table = table::read(&file, self.format, self.expect_total.is_some())?;
+        let mut table = table::read(&file, self.format, self.expect_total.is_some())?;
+        table.outputs.iter_mut().for_each(|output| output.asset = self.asset);
+        conflicts::check_asset(&table, self.asset, self.format, &[])?;
         if let Some(expected) = &self.expect_total {
             let is_right = self.format.parse(expected).context("--expect-total")? == table.total;
             ensure!(
@@ -120,13 +127,16 @@ impl Args {
         let set = self.set.as_deref().context(NEEDS_A_SET)?;
         let (issuer, client) = (self.issuer.read()?, self.connect.client()?);
         let (ledger, coins) = (client.ledger().await?, table.outputs.len() as u64);
+        conflicts::check_asset(&table, self.asset, self.format, &client.assets().await?)
+            .context(NOTHING_IMPORTED)?;
         let mut rows = ImportRows::new(set, table.outputs)?;
         let cannot_write = || format!("cannot write the coin IDs to {}", coins_out.display());
         let list = CoinList { path: coins_out, is_default: self.coins_out.is_none(), client: &client };
         let draft = list.begin(&rows).await.with_context(cannot_write).context(NOTHING_IMPORTED)?;
 
         let progress = bar("Importing", coins);
-        let mut minter = Minter::connect(&self.connect.endpoints()?, ledger, issuer, &progress).await?;
+        let mut minter =
+            Minter::connect_for(self.asset, &self.connect.endpoints()?, ledger, issuer, &progress).await?;
         minter.check_token().await.context(NOTHING_IMPORTED)?;
         let is_first_check = Cell::new(true);
         let approve = |rows: &ImportRows| {

@@ -1,5 +1,7 @@
 //! Reading the file of coins, as people and spreadsheets save it. A row that may hold money is never passed over.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use tollgate_payment::{Address, Amount, Output};
@@ -17,6 +19,7 @@ const SHORTEST_MISTYPED_OWNER: usize = 32;
 /// The names of the two columns. If a header has both names of one, the first counts, and the second must not contradict it.
 const OWNER_NAMES: [&str; 2] = ["owner", "address"];
 const AMOUNT_NAMES: [&str; 2] = ["amount", "balance"];
+const ASSET_NAMES: [&str; 2] = ["asset", "currency"];
 const NEEDS_A_HEADER: &str = "give the file a header that names the columns `owner` and `amount`";
 
 /// What the file holds.
@@ -28,6 +31,8 @@ pub(super) struct CoinTable {
     pub total: u64,
     /// How many rows have an amount of zero, and so make no coin.
     pub zero_rows: u64,
+    /// What the coins' rows have in a column that names assets, each with its first line.
+    pub named_assets: BTreeMap<String, usize>,
 }
 
 #[derive(Default)]
@@ -51,6 +56,9 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
     let (mut table, mut bad_rows, mut errors) = (CoinTable::default(), 0, Vec::new());
     let (mut reader, mut row) = (reader(&text, separator), StringRecord::new());
     let mut lines = LineCounter { text: text.as_bytes(), offset: 0, line: 1 };
+    let names_assets =
+        |(_, cell): &(usize, &str)| ASSET_NAMES.iter().any(|name| cell.eq_ignore_ascii_case(name));
+    let asset_columns = Vec::from_iter(filled(&layout.header).filter(names_assets).map(|(column, _)| column));
     while reader.read_record(&mut row)? {
         let position = row.position().expect("a reader sets it");
         if position.record() < layout.skipped as u64 || filled(&row).next().is_none() {
@@ -66,6 +74,9 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
                     total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
                 table.outputs.push(output);
                 table.lines.push(line);
+                for (_, cell) in filled(&row).filter(|(column, _)| asset_columns.contains(column)) {
+                    table.named_assets.entry(cell.to_ascii_uppercase()).or_insert(line);
+                }
             }
             Err(error) => {
                 bad_rows += 1;

@@ -16,7 +16,7 @@ use rand_distr::Zipf;
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 use thiserror::Error;
-use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PaymentId, Placement, Signature};
+use tollgate_payment::{Amount, Draft, Expiry, Payment, PaymentId, Placement, Signature};
 
 use super::owner_coins::OwnerCoins;
 use super::recent_coins::RecentCoins;
@@ -348,7 +348,7 @@ impl PaymentGenerator {
         };
         let payees: SmallVec<[(Owner, Amount); 6]> = (0..count).map(payee).collect();
 
-        let output = |&(owner, amount): &_| Output::new(self.stock.public_key(owner), amount);
+        let output = |&(owner, amount): &_| self.stock.output(owner, amount);
         let mut draft = Draft::repeatable_transfer(
             inputs.iter().map(|coin| self.stock.input(coin)).collect(),
             payees.iter().map(output).collect(),

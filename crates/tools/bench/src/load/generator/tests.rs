@@ -1,6 +1,6 @@
 use std::collections::HashMap;
 
-use tollgate_payment::{Backend, CoinId, Ledger, LedgerId, PublicKey, SignedPayment, Verifier};
+use tollgate_payment::{Backend, CoinId, Ledger, LedgerId, Output, PublicKey, SignedPayment, Verifier};
 
 use super::*;
 use crate::{Chains, LoadPart};
