@@ -20,6 +20,7 @@
 - [Breaking the restore](breaking-the-restore.md)
 - [Trying to break the witnessed commit](breaking-witnesses.md)
 - [Cache misses in a replica](cache-misses.md)
+- [Catching up on what is left over, or first if the majority waits](catching-up.md)
 - [On a very slow log, the dry run comes first](cautious-attempts.md)
 - [Judging what clients saw](checker.md)
 - [Every promise, and what checks it](checking-every-promise.md)

@@ -23,6 +23,9 @@ We believed the second and then the third for a while, and found their flaws by 
 
 Marks are open only for a second after an entry has gained from that. So a quiet cluster sends what it did, and the closed path stays in daily use.
 
+**We first let marks overlap at any witness, and that was wrong.** One whose syncs take 500 ms was then always in a sync, so each mark waited for two. In the simulator's slow rings, a lone payment's median rose to 3.6 s, and a test failed.
+Marks now stay closed while witnesses take 80 ms or more, from where [they gather marks](../../crates/core/witness-rules/src/gathering.rs) instead. A leader cannot tell a slow disk from a long way, so zones 80 ms apart gain nothing.
+
 ## Checks
 
 `numbers` has open marks, extensions and closings, against leaders that hold any log and use any reply however late. It holds with a change of roster (0.35 and 0.43 million states), with a witness's twin (1 million),

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_archive_rules::Written;
+use tollgate_archive_rules::{StreamCursor, Written};
 use tollgate_flow::LinkTraffic;
 use tollgate_ledger::{
     Divergence, Op, RequestWriter, Requester, Requests, ShardAudit, ShardReply, ShardRequest, Write,
@@ -15,7 +15,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, NodeId, Route, Timestamp};
 use tollgate_witness_rules::LastResort;
 
-use crate::{LocateCaller, RecordPlace, StreamEnd};
+use crate::{Errand, LocateCaller, RecordPlace, StreamEnd};
 
 /// On a congested link, a batch of requests is cut at this size, since nothing can overtake a message that has begun to leave.
 const PART_BYTES: usize = 2 << 10;
@@ -126,6 +126,10 @@ pub enum LaneMessage {
         from: Requester,
         parts: Vec<(GroupId, Requests)>,
     },
+    /// Since format 27. A leader asks a follower to make this upload.
+    Errand(Errand),
+    /// It has the bounds of the segment, if that is stored and witnessed.
+    ErrandDone(Errand, Option<Box<[StreamCursor; 2]>>),
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -207,6 +211,7 @@ impl LaneMessage {
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Compare(end) | Self::Compared { end, .. } => end.group.lane_key(),
             Self::Bundle { parts, .. } => parts.first().map_or(0, |(group, _)| group.lane_key()),
+            Self::Errand(errand) | Self::ErrandDone(errand, _) => errand.group.lane_key(),
             Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,
         }
@@ -224,6 +229,7 @@ impl LaneMessage {
                 false
             }
             Self::Witness(..) | Self::Witnessed(..) | Self::Room(..) => false,
+            Self::Errand(_) | Self::ErrandDone(..) => false,
             _ => true,
         }
     }

@@ -295,6 +295,18 @@ impl<H: History> Shard<H> {
         None
     }
 
+    /// Whether the upload that the log has fixed is worth a message to another node.
+    pub fn has_large_cut(&self) -> bool {
+        let spool = self.state.spool();
+        spool.has_cut() && spool.stats().size_bytes >= self.tuning.upload.due_at_bytes / 4
+    }
+
+    /// The upload that the log has fixed, which any replica may make.
+    pub fn upload_of_cut(&self) -> Option<Upload> {
+        let (from, slice) = (self.state.spool().front(), self.state.spool().read_cut()?);
+        Some(Upload { from, horizon: self.state.horizon(), slice, doubts: None })
+    }
+
     /// Keeps the spool's full pages in memory below this too, until the next call.
     pub fn set_spool_room(&mut self, bytes: u64) {
         let limits = self.tuning.spool;

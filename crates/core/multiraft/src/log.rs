@@ -14,6 +14,8 @@ const MAX_BYTES_FROM_DISK: usize = 16 << 10;
 /// While the group does not need that follower, a turn reads only this often. A whole window at once would stretch every turn, and
 /// a commit takes several. A turn makes at most one entry, so the follower still gains.
 const READS_PER_TURN: usize = 3;
+/// A follower whose window of messages is full may be this far behind, and is not catching up.
+const NEW_ENTRIES: u64 = 128;
 
 pub(crate) struct RaftLog<D> {
     group: GroupId,
@@ -28,6 +30,9 @@ pub(crate) struct RaftLog<D> {
     cache_bytes: usize,
     /// How many more messages may be read from disk in this turn, or `None` once one has had to wait.
     reads_left: Cell<Option<usize>>,
+    is_paced: bool,
+    /// The bytes of old entries that were read while paced, and are yet to be paid for.
+    paced_bytes: Cell<usize>,
     /// What `raft` reads when it starts.
     initial: RaftState,
     /// The checkpoint on disk.
@@ -47,6 +52,8 @@ impl<D> RaftLog<D> {
             cache: VecDeque::new(),
             cache_bytes: 0,
             reads_left: Cell::new(Some(usize::MAX)),
+            is_paced: false,
+            paced_bytes: Cell::new(0),
             initial: RaftState::default(),
             checkpoint: None,
             checkpoint_wanted: Cell::new(false),
@@ -111,7 +118,7 @@ impl<D> RaftLog<D> {
         }
     }
 
-    pub fn first_cached(&self) -> u64 {
+    fn first_cached(&self) -> u64 {
         self.last_index + 1 - self.cache.len() as u64
     }
 
@@ -120,8 +127,33 @@ impl<D> RaftLog<D> {
         self.reads_left.get().is_none()
     }
 
-    pub fn begin_turn(&mut self, is_paced: bool) {
-        self.reads_left.set(Some(if is_paced { READS_PER_TURN } else { usize::MAX }));
+    /// If reads of old entries are paced, `paced_reads` says whether this turn may have any.
+    pub fn begin_turn(&mut self, paced_reads: Option<bool>) {
+        self.is_paced = paced_reads.is_some();
+        self.reads_left.set(Some(paced_reads.map_or(usize::MAX, |may| READS_PER_TURN * usize::from(may))));
+    }
+
+    pub fn take_paced_bytes(&self) -> usize {
+        self.paced_bytes.take()
+    }
+
+    /// Only a follower that is catching up needs the entries up to here.
+    pub fn last_old(&self) -> u64 {
+        (self.first_cached() - 1).max(self.last_index.saturating_sub(NEW_ENTRIES))
+    }
+
+    fn cached(&self, first: u64, end: u64, max_bytes: usize) -> Vec<Entry> {
+        let (mut bytes, mut entries) = (0, Vec::new());
+        for entry in
+            self.cache.range((first - self.first_cached()) as usize..(end - self.first_cached()) as usize)
+        {
+            bytes += entry.data.len();
+            if bytes > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        entries
     }
 
     /// Makes the entry at `index`, which is applied, the new base.
@@ -148,27 +180,22 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
             return Err(Error::Store(StorageError::Compacted));
         }
         let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
-        let first_cached = self.first_cached();
-        if first < first_cached {
-            if context.can_async() {
-                self.reads_left.update(|left| left?.checked_sub(1));
-                if self.has_put_off_a_read() {
-                    return Err(Error::Store(StorageError::LogTemporarilyUnavailable));
-                }
+        let is_paced = self.is_paced && context.can_async() && first <= self.last_old();
+        if is_paced {
+            self.reads_left.update(|left| left?.checked_sub(1));
+            if self.has_put_off_a_read() {
+                return Err(Error::Store(StorageError::LogTemporarilyUnavailable));
             }
-            // Only replay and a follower that is catching up ask for these, and a short answer will do.
-            let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MAX_BYTES_FROM_DISK));
-            return Ok(self.disk.entries(self.group, first, end, max_bytes));
         }
-        let mut bytes = 0;
-        let wanted = self.cache.range((first - first_cached) as usize..(end - first_cached) as usize);
-        let mut entries = Vec::new();
-        for entry in wanted {
-            bytes += entry.data.len();
-            if bytes > max_bytes && !entries.is_empty() {
-                break;
+        let entries = match self.first_cached() {
+            // Only replay and a follower that is catching up ask for these, and a short answer will do.
+            cached if first < cached => {
+                self.disk.entries(self.group, first, end.min(cached), max_bytes.min(MAX_BYTES_FROM_DISK))
             }
-            entries.push(entry.clone());
+            _ => self.cached(first, end, max_bytes),
+        };
+        if is_paced {
+            self.paced_bytes.update(|bytes| bytes + entries.iter().map(|it| it.data.len()).sum::<usize>());
         }
         Ok(entries)
     }

@@ -364,15 +364,14 @@ impl<D: Disk> RaftNode<D> {
     /// Renews the log's allowance of reads, and has a leader send the entries that waited for that.
     ///
     /// Safe because a leader may send an append at any time.
-    pub fn begin_turn(&mut self, is_paced: bool) {
+    pub fn begin_turn(&mut self, paced_reads: Option<bool>) {
         let must_resume = self.store().has_put_off_a_read() && self.role() == StateRole::Leader;
-        self.mut_store().begin_turn(is_paced);
-        let (on_disk, raft) =
-            (self.store().base().index + 1..self.store().first_cached(), &mut self.raw.raft);
+        self.mut_store().begin_turn(paced_reads);
+        let (old, raft) = (self.store().base().index + 1..=self.store().last_old(), &mut self.raw.raft);
         for _ in (0..MAX_INFLIGHT_MESSAGES).take_while(|_| must_resume) {
             let followers = raft.prs().iter().filter(|&(&id, it)| id != raft.id && !it.is_paused());
             let wanted = followers.map(|(&id, it)| (it.next_idx, id));
-            let Some((_, follower)) = wanted.filter(|(next, _)| on_disk.contains(next)).max() else { break };
+            let Some((_, follower)) = wanted.filter(|(next, _)| old.contains(next)).max() else { break };
             raft.send_append(follower);
             if raft.store().has_put_off_a_read() {
                 break;

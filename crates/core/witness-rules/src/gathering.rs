@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-/// Below this, a pause that is long enough for a round trip would cost about as much as it saves.
-const SLOW_SYNC: Duration = Duration::from_millis(80);
 const PAUSES_PER_SYNC: u32 = 8;
 /// It allows for a round trip between zones, and for a leader's turn.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
@@ -17,6 +15,9 @@ pub struct Gathering {
 }
 
 impl Gathering {
+    /// Below this, a pause that is long enough for a round trip would cost about as much as it saves.
+    pub const SLOW_SYNC: Duration = Duration::from_millis(80);
+
     pub fn note_sync(&mut self, took: Duration) {
         self.last_syncs = [self.last_syncs[1], took];
     }
@@ -24,7 +25,7 @@ impl Gathering {
     /// `None` unless the last two syncs were slow, so that one stall of a quick disk causes no pause.
     pub fn pause(&self) -> Option<Duration> {
         let sync = self.last_syncs[0].min(self.last_syncs[1]);
-        (sync >= SLOW_SYNC).then(|| LONGEST_PAUSE.min(sync / PAUSES_PER_SYNC))
+        (sync >= Self::SLOW_SYNC).then(|| LONGEST_PAUSE.min(sync / PAUSES_PER_SYNC))
     }
 }
 

@@ -136,6 +136,8 @@ fn twins_get_right_answers() {
 fn the_promises_hold_with_team_leaders() {
     let report = run_all(0..60, 1, |seed| Scenario::Teams.run(seed));
     assert_eq!(report.failures, []);
+    let branches = ["archive: a deputy made an upload", "archive: a leader took an upload back"];
+    assert!(branches.into_iter().all(|it| report.reached.contains_key(it)));
     assert!(report.reached.contains_key("team: a shard followed its anchor"));
     assert!(report.reached.contains_key("lane: part of a bundle was for another lane"));
 }

@@ -230,7 +230,7 @@ impl Spool {
     }
 
     /// The records from the front up to the cut, if there is one.
-    fn read_cut(&self) -> Option<SpoolSlice> {
+    pub(crate) fn read_cut(&self) -> Option<SpoolSlice> {
         let SpoolCut { end, watermark } = self.cut?;
         self.open.verify();
         let pages = self.pages.iter().chain([&self.open.summary]);
@@ -239,6 +239,10 @@ impl Spool {
         let mut slice = self.read(SpoolStart::Position(self.front.place().position), size_bytes, 0)?;
         slice.pages.retain(|page| page.start.position < end.position);
         Some(SpoolSlice { end, watermark, ..slice })
+    }
+
+    pub(crate) fn has_cut(&self) -> bool {
+        self.cut.is_some()
     }
 
     /// Copies only the records that are wanted, so that a look-up of one payment is cheap.

@@ -1,5 +1,6 @@
 //! The parts that the replicas of one host share. Each owns its state, and none knows of a replica.
 
+mod catch_up;
 mod condition;
 mod draws;
 mod log_writer;
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 
 use tollgate_topology::{ClusterFormat, Incarnation, NodeId, Now};
 
+pub(crate) use self::catch_up::CatchUpPace;
 pub(crate) use self::condition::{DiskRoom, NodeCondition};
 pub(crate) use self::draws::Draws;
 pub(crate) use self::log_writer::LogWriter;
@@ -34,6 +36,7 @@ pub(crate) struct HostParts {
     pub condition: NodeCondition,
     pub room: DiskRoom,
     pub pace: CheckpointPace,
+    pub catch_up: CatchUpPace,
     /// The nodes that an operator has declared lost, and that have been silent since.
     pub lost_nodes: BTreeSet<NodeId>,
 }

@@ -32,6 +32,10 @@ impl CheckpointPace {
         self.recent_log_bytes += bytes as f64;
     }
 
+    pub fn log_bytes_per_s(&self) -> f64 {
+        self.recent_log_bytes
+    }
+
     pub fn decay(&mut self, tick: Duration) {
         self.recent_log_bytes /= 1.0 + tick.as_secs_f64();
     }

@@ -7,7 +7,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now, ReplicaId};
 
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
-use crate::io::{CheckpointPace, Draws, LogWriter};
+use crate::io::{CheckpointPace, DiskRoom, Draws, LogWriter};
 use crate::log::RaftLog;
 use crate::piece_chain::PieceChain;
 use crate::state::AppliedState;
@@ -28,6 +28,8 @@ pub(super) struct Checkpoints<D> {
     retain_until: Now,
     /// Who last asked for a piece of it, and when.
     last_reader: Option<(ReplicaId, Now)>,
+    /// The index of the checkpoint before the present one, and when it was replaced.
+    replaced: Option<(u64, Now)>,
 }
 
 struct Capture {
@@ -66,7 +68,15 @@ pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
 
 impl<D: Disk> Checkpoints<D> {
     pub fn new(group: GroupId, disk: D, tuning: Arc<ReplicaTuning>) -> Self {
-        Self { group, disk, tuning, capture: None, retain_until: Now::ZERO, last_reader: None }
+        Self {
+            group,
+            disk,
+            tuning,
+            capture: None,
+            retain_until: Now::ZERO,
+            last_reader: None,
+            replaced: None,
+        }
     }
 
     pub fn is_capturing(&self) -> bool {
@@ -160,7 +170,8 @@ impl<D: Disk> Checkpoints<D> {
     /// Returns false if the token is not that of its capture. `needed` is the last entry that every member has.
     pub fn finish<M>(
         &mut self,
-        writer: &mut LogWriter,
+        now: Now,
+        (writer, room): (&mut LogWriter, &DiskRoom),
         token: u64,
         (state, log): (&mut AppliedState<M>, &mut RaftLog<D>),
         needed: u64,
@@ -168,9 +179,15 @@ impl<D: Disk> Checkpoints<D> {
         let Some(Capture { header, .. }) = self.capture.take_if(|it| it.token == token) else { return false };
         reached("checkpoint: finished");
         (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
-        // Keep the entries that a member still lacks, though only until the next checkpoint.
+        // Keep the entries that a member still lacks until the next checkpoint. Under load, that may come long before the
+        // member could be back, and they are then kept until the one after.
         let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);
-        let cut = needed.clamp(previous.index, header.position.index);
+        let earlier = self.replaced.replace((previous.index, now));
+        let earlier =
+            earlier.filter(|&(_, replaced)| now < replaced + self.tuning.keep_log_for && !room.is_full());
+        let oldest =
+            earlier.map_or(previous.index, |(index, _)| index.clamp(log.base().index, previous.index));
+        let cut = needed.clamp(oldest, header.position.index);
         log.truncate(cut);
         log.checkpoint_wanted.set(header.range != state.range);
         log.checkpoint = Some(header);

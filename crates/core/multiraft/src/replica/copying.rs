@@ -78,10 +78,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.fetcher.piece_written(now, token);
     }
 
-    pub fn checkpoint_finished(&mut self, now: Now, log: &mut LogWriter, draws: &mut Draws, token: u64) {
+    pub fn checkpoint_finished(
+        &mut self,
+        now: Now,
+        (log, room): (&mut LogWriter, &DiskRoom),
+        draws: &mut Draws,
+        token: u64,
+    ) {
         let needed = self.copied_by_all(now);
         if let Some(state) = self.lifecycle.state_mut()
-            && self.checkpoints.finish(log, token, (state, self.raft.mut_store()), needed)
+            && self.checkpoints.finish(now, (log, room), token, (state, self.raft.mut_store()), needed)
         {
             self.save(log);
         } else if let Some((header, machine, lineage)) = self.fetcher.finish_install(token) {
@@ -226,6 +232,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
         let mut empty = RaftLog::new(self.group, self.raft.store().disk().clone(), state.applied);
         empty.checkpoint = checkpoint;
+        self.backlog = Default::default();
         self.raft = start_raft(&self.tuning, &saved, empty, Some(&state));
         self.lifecycle.transition(|it| it.initialize(state));
         log.push(LogWrite::Clear(self.group));

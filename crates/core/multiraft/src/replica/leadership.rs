@@ -82,7 +82,8 @@ impl<D: Disk> Leadership<'_, D> {
     pub fn has_current_majority(&self) -> bool {
         let members = self.membership;
         members.has_quorum(|node| {
-            node == self.id.node || members.on(node).is_some_and(|it| self.is_caught_up(it.id))
+            let is_current = |id| self.is_answering(id) && self.is_caught_up(id);
+            node == self.id.node || members.on(node).is_some_and(|it| is_current(it.id))
         })
     }
 

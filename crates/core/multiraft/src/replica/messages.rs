@@ -5,9 +5,9 @@ use raft::{SnapshotStatus, StateRole};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{IdRange, Now, Position, ReplicaId, Slowness};
 
-use super::Replica;
 use super::election::Lateness;
 use super::leadership::CAUGHT_UP_ENTRIES;
+use super::{Replica, URGENT};
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::hashes::HashedPosition;
@@ -63,6 +63,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgAppend => {
                 self.leaders_word.commit = message.commit;
                 if message.term >= self.raft.term() {
+                    self.backlog.hear_append(io.now, &message.entries, message.context.contains(&URGENT));
                     let index = message.index.max(message.commit);
                     self.witnessing.startup_mut().hear_leader(Position { term: message.term, index });
                 }
@@ -100,6 +101,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         condition.stated_slowness().filter(|_| is_willing && !is_behind)
     }
 
+    /// Whether this leader can commit nothing until the recipient has stored many more entries than these.
+    fn is_waiting_for_backlog(&self, now: Now, append: &Message) -> bool {
+        append.index + append.entries.len() as u64 + CAUGHT_UP_ENTRIES < self.raft.commit_index()
+            && self.leadership(now).is_none_or(|it| !it.has_current_majority())
+    }
+
     pub(super) fn send_raft(&mut self, io: &mut HostParts, mut message: Message, after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
             // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
@@ -109,6 +116,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         if !self.witnessing.may_send(&message) {
             return;
+        }
+        if message.msg_type == MessageType::MsgAppend && self.is_waiting_for_backlog(io.now, &message) {
+            // `raft` neither sets nor reads an append's context.
+            message.context = vec![URGENT].into();
         }
         if message.msg_type == MessageType::MsgHeartbeat {
             // `raft` neither sets nor reads a heartbeat's index or its `log_term`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, Incarnation, Now};
 use tollgate_witness_rules::{
-    Abandonment, Quorum, Roster, Seat, Slot, StandIns, Standing, WitnessId, WitnessStart,
+    Abandonment, Gathering, Quorum, Roster, Seat, Slot, StandIns, Standing, WitnessId, WitnessStart,
 };
 
 use super::{WitnessContact, WitnessWait};
@@ -25,8 +25,7 @@ pub(crate) struct Contacts {
     earlier_abandonments: Vec<Abandonment>,
     /// The groups whose replica here stands with the votes of lost nodes.
     rebuilding: BTreeSet<GroupId>,
-    /// Whether the cluster's format has open marks.
-    pub allows_overlap: bool,
+    allows_overlap: bool,
 }
 
 #[derive(Default)]
@@ -214,6 +213,15 @@ impl Contacts {
             true if !emptied.is_empty() => WitnessWait::NewDisks(emptied),
             _ => WitnessWait::NoQuorum { silent },
         }
+    }
+
+    /// Call it at each tick. Marks that overlap would keep a slow disk syncing all the time, and each would wait for two syncs.
+    pub fn judge_overlap(&mut self, has_format: bool) {
+        self.allows_overlap = has_format && self.usual_delay() < Gathering::SLOW_SYNC;
+    }
+
+    pub fn allows_overlap(&self) -> bool {
+        self.allows_overlap
     }
 
     /// The median, over the witnesses, of the longest that each has lately taken to answer.

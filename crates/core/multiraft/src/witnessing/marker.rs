@@ -336,7 +336,7 @@ impl Marker {
             self.series.note_overlap(link.1);
         }
         let mark = self.known.mark(log, self.mark.count + u64::from(extends.is_none()), index);
-        let is_open = link.0.allows_overlap && self.series.goes_on(link.1) && mark.successor.is_none();
+        let is_open = link.0.allows_overlap() && self.series.goes_on(link.1) && mark.successor.is_none();
         let last = std::mem::replace(&mut self.mark, mark);
         self.is_chosen = false;
         self.ask(link, log, Overlap { extends, is_open }, extends.map(|_| last));

@@ -2,6 +2,7 @@
 
 mod abandoning;
 mod bad_days;
+mod catching_up;
 mod changes;
 mod cluster;
 mod elections;

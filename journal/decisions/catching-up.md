@@ -1,0 +1,33 @@
+# Catching up on what is left over, or first if the majority waits
+
+- **Decision:** A member that no commit waits for gets old entries at a rate that falls as the leader's load rises. One that the majority needs gets them at once, and stores them before it applies them.
+- **Status:** In use.
+- **Key figure:** In a script in which a member misses 500 entries and its partner then dies, the next entry commits before that member has applied half of them.
+- **What lost:** A fixed number of reads in each turn, which was no limit on a busy lane, and acknowledging new entries across a gap.
+
+## The problem
+
+A zone that came back after 30 s at 500,000 payments a second cost the slowest payment 3.6 s, and the cluster had not settled 28 s later. A node that came back after 20 s, just as its partner died, stopped its shards for 7 s on one core.
+
+Reading the code gave three causes.
+
+1. **The pace was none.** A leader read three messages of old entries for each shard and turn. But every acknowledgement brings a turn, so a returning member set its own pace. The last 8 MiB of each shard came from memory, all at once.
+2. **The log was cut too soon.** It was kept until the next checkpoint. At the peak a shard takes one every 25 s or so, and a minute's absence then needs a snapshot whatever `keep_log_for` says.
+3. **A follower applied each entry before it took the next.** In a profile of such a return its lane was the busiest thread, though the commit needed only its disk.
+
+A fourth showed in a script: a dead partner counted as current for a second, and the other was paced meanwhile.
+
+## Not built: acknowledging across a gap
+
+A replica that lacks a long log or a snapshot could sync new entries meanwhile, so that its shard commits at once. The witnesses would keep answers right. But an ack would then rest on one whole replica and one that cannot lead.
+If the leader's disk died, the shard would need the absent member's log joined to that tail, by a kind of recovery that does not exist. So [a majority that needs a snapshot](../open-bugs/claims-wait-for-a-snapshot.md) still waits for it.
+
+## In detail
+
+- **The pace** (`io/catch_up.rs`) is for a whole lane: 96 MB a second less eight times what its logs grow by, and at least 2.5 times that growth. These factors are estimates from profiles, and were not tuned.
+  It covers entries from disk, and those in memory that are over 128 behind. It holds while a majority is within 64 entries and has answered in the last 250 ms.
+- **Urgent appends.** Otherwise the leader marks each append that ends over 64 entries before its commit index. The follower then applies nothing until the first that is not marked, or for 200 ms.
+  After that each turn applies 64 KiB and twice what has just come, until the backlog is gone. A candidate or a leader applies all.
+- A lane's unapplied entries stay in memory, up to the bound on a restart's replay (256 MiB on two cores). Beyond that it applies as it goes.
+- **The log** is kept through a second checkpoint if that comes within `keep_log_for` of the first, unless the disk is below its reserve. So during an outage a shard's log can be three times its usual size.
+- While a member is behind, new log pages stay in the page cache.
