@@ -16,6 +16,10 @@ const CHOOSE_AGAIN_AFTER: Duration = Duration::from_secs(300);
 /// Until then the choice stands, since an order may be lost.
 const CHOICE_STANDS_FOR: Duration = Duration::from_secs(10);
 
+/// One zone may lead one team more than another, and one more for every so many teams. Otherwise each slow or dead leader would cost
+/// a second team a handover.
+const TEAMS_PER_SLACK: usize = 9;
+
 /// When each node was last chosen for its zone's sake.
 #[derive(Default)]
 pub(super) struct RecentChoices(BTreeMap<NodeId, Now>);
@@ -89,7 +93,7 @@ struct Seat<'a> {
     leader: Option<NodeId>,
 }
 
-/// Gives a leader to each team that lacks one, and another to each whose zone leads two teams more than it has to.
+/// Gives a leader to each team that lacks one, and another to each whose zone leads too many.
 fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterModel, seats: &mut [Seat]) {
     let zone = |node: NodeId| cluster.hosts[node].zone;
     let mut led: BTreeMap<usize, usize> = BTreeMap::new();
@@ -98,6 +102,7 @@ fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterMode
     let is_count_whole =
         seats.iter().all(|seat| seat.held.first().is_none_or(|group| group.leader.is_some()));
     seats.sort_by_key(|seat| seat.leader.is_some());
+    let slack = 1 + seats.len() / TEAMS_PER_SLACK;
     for seat in seats {
         let count = |node: NodeId| led.get(&zone(node)).copied().unwrap_or(0);
         let has_had_its_turn = |node| recent.0.get(&node).is_some_and(|&at| now >= at + CHOICE_STANDS_FOR);
@@ -108,7 +113,7 @@ fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterMode
         let Some(best) = seat.nodes.iter().copied().filter(is_fit).min_by_key(|&node| count(node)) else {
             continue;
         };
-        if seat.leader.is_none_or(|leader| is_count_whole && count(best) + 1 < count(leader)) {
+        if seat.leader.is_none_or(|leader| is_count_whole && count(best) + slack < count(leader)) {
             if let Some(earlier) = seat.leader.replace(best) {
                 *led.entry(zone(earlier)).or_default() -= 1;
                 recent.0.entry(best).or_insert(now);

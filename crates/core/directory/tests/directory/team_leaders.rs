@@ -129,3 +129,11 @@ fn a_node_that_is_slow_only_as_a_leader_is_tried_again_only_after_minutes() {
     }
     assert_eq!(turns, 2);
 }
+
+#[test]
+fn among_many_teams_one_change_of_leader_causes_no_other() {
+    let mut model = small_machines(54);
+    let led = model.groups.values_mut().filter(|it| it.route.leader == Some(NodeId(1)) && it.share() > 0.0);
+    assert!(led.map(|shard| shard.elect(Some(NodeId(2)))).count() > 0);
+    assert_eq!(model.run(60), WorkDone::default());
+}

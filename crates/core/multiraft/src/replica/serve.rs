@@ -2,7 +2,7 @@
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, Slowness};
+use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, OwnSlowness, Slowness};
 
 use super::leadership::Leadership;
 use super::moves::MoveStep;
@@ -59,7 +59,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             .then(|| serving.next_proposal + self.tuning.tick * windows as u32)
     }
 
-    pub(super) fn start_serving_if_elected(&mut self, now: Now, own: Option<Slowness>) {
+    pub(super) fn start_serving_if_elected(&mut self, now: Now, own: Option<OwnSlowness>) {
         let term = self.raft.term();
         if let Lifecycle::Following(state) = &self.lifecycle
             && self.raft.role() == StateRole::Leader
@@ -68,7 +68,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         {
             let staying = state.membership.voters().filter(|&id| Some(id) != state.membership.leaving);
             let level = staying.filter(|&id| id != self.id && self.raft.matched(id) == state.applied.index);
-            let own = own.filter(|_| !self.team.is_led_by(self.id.node));
+            // A busy team's backlog grows with every handover, so a winner that is as quick as other teams' leaders stays.
+            let usual = own.and_then(|it| it.of_busy_leaders).filter(|_| self.election.is_in_team);
+            let own = own.map(|it| it.stated).filter(|own| {
+                !self.team.is_led_by(self.id.node) && usual.is_none_or(|it| own.is_clearly_above(it))
+            });
             if let Some(successor) = self.slowness.successor_of_winner(term, own, level) {
                 tracing::info!(group = %self.group, to = %successor.node, "elected, but handing over to a quicker node");
                 self.raft.transfer_leader(successor);

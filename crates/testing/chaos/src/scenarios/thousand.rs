@@ -33,7 +33,8 @@ const NODES_PER_VICTIM: usize = 50;
 /// Call it before any client connects.
 pub async fn measure_rest(operator: &Operator, report: &mut ScenarioReport) -> Result<()> {
     tokio::time::sleep(CALM_AFTER).await;
-    let ProcessUsage { node, directory } = ProcessUsage::measure(operator).await?;
+    let ProcessUsage { node, directory, .. } = ProcessUsage::measure(operator).await?;
+    report.figure("idle_node_packets_per_s", node.packets_per_s);
     report.figure("idle_node_cpu_percent", node.cpu_percent);
     report.figure("idle_node_memory_mb", node.memory_mb);
     report.figure("idle_node_messages_per_s", node.messages_per_s);
@@ -45,7 +46,9 @@ pub async fn measure_rest(operator: &Operator, report: &mut ScenarioReport) -> R
 }
 
 async fn play(harness: &mut Harness) -> Result<()> {
-    let ProcessUsage { node, directory } = ProcessUsage::measure(&harness.operator).await?;
+    let ProcessUsage { node, leader, directory } = ProcessUsage::measure(&harness.operator).await?;
+    harness.report.figure("busy_node_packets_per_s", node.packets_per_s);
+    harness.report.figure("busy_leader_packets_per_s", leader.packets_per_s);
     harness.report.figure("busy_node_cpu_percent", node.cpu_percent);
     harness.report.figure("busy_node_memory_mb", node.memory_mb);
     harness.report.figure("busy_directory_cpu_percent", directory.cpu_percent);
@@ -81,6 +84,8 @@ async fn choose_victims(harness: &mut Harness) -> Result<BTreeSet<usize>> {
 struct ProcessUsage {
     /// The mean over all nodes.
     node: Rates,
+    /// The mean over those that lead.
+    leader: Rates,
     /// The node that leads the directory, which also does any node's work.
     directory: Rates,
 }
@@ -91,6 +96,8 @@ struct Rates {
     memory_mb: f64,
     /// Those received from other nodes.
     messages_per_s: f64,
+    /// Those sent to other nodes.
+    packets_per_s: f64,
     /// Both ways.
     bytes_per_s: f64,
 }
@@ -105,7 +112,12 @@ impl ProcessUsage {
         let spans: Vec<_> = after.iter().filter_map(|it| Some((earlier(it.id)?, it))).collect();
         let leading =
             spans.iter().find(|(it, _)| it.id == leader.0).context("the directory's leader is silent")?;
-        Ok(Self { node: Rates::mean(&spans), directory: Rates::mean(&[*leading]) })
+        let leaders = Vec::from_iter(spans.iter().copied().filter(|(_, it)| it.leaders > 0));
+        Ok(Self {
+            node: Rates::mean(&spans),
+            leader: Rates::mean(&leaders),
+            directory: Rates::mean(&[*leading]),
+        })
     }
 }
 
@@ -120,6 +132,7 @@ impl Rates {
             memory_mb: spans.iter().map(|(_, to)| to.rss_bytes as f64 / 1e6).sum::<f64>()
                 / spans.len() as f64,
             messages_per_s: growth(|it| it.messages_received as f64) / seconds,
+            packets_per_s: growth(|it| it.packets_sent as f64) / seconds,
             bytes_per_s: growth(|it| (it.bytes_sent + it.bytes_received) as f64) / seconds,
         }
     }
