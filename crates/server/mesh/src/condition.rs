@@ -30,12 +30,18 @@ impl Condition {
     }
 }
 
-/// Whether this `lateness` is over twice that of most peers, each given with when it was last heard. So most nodes are never starved.
-pub fn is_starved(now: Now, lateness: Slowness, peers: impl Iterator<Item = (Condition, Now)>) -> bool {
+/// Whether this `lateness` is over twice that of most peers, each given with when it was last heard, and of at least `fewest`. So most
+/// nodes are never starved.
+pub fn is_starved(
+    now: Now,
+    lateness: Slowness,
+    fewest: usize,
+    peers: impl Iterator<Item = (Condition, Now)>,
+) -> bool {
     let recent = peers.filter(|&(it, heard)| now < heard + COUNTS_FOR && it.lateness > Slowness::default());
     let (far_quicker, others): (Vec<_>, Vec<_>) =
         recent.partition(|(it, _)| Duration::from(lateness) > 2 * Duration::from(it.lateness) + NOISE);
-    far_quicker.len() > others.len()
+    far_quicker.len() > others.len() && far_quicker.len() >= fewest
 }
 
 /// The median of the peers that have lately been heard, or zero. Of two it takes the quicker.
@@ -55,7 +61,7 @@ mod tests {
         let heard = |&(us, s): &(u32, u64)| {
             (Condition { lateness: Slowness(us), ..Condition::default() }, Now::from_secs(s))
         };
-        is_starved(Now::from_secs(10), Slowness(own_us), peers.iter().map(heard))
+        is_starved(Now::from_secs(10), Slowness(own_us), 1, peers.iter().map(heard))
     }
 
     #[test]

@@ -190,6 +190,8 @@ impl Mesh {
             && condition::is_starved(
                 self.hub.now(),
                 lateness,
+                // A follower whose mate is down has twice the load, and hears only its leader.
+                if table.teams.has_followers() { 2 } else { 1 },
                 table.peers.values().map(|it| it.last_heard()),
             );
         let mut condition = self.hub.condition.lock();
