@@ -109,7 +109,7 @@ SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.
    set the last one aside for 5 s, but no more than two endpoints a second, since the fault may lie with a shard. Do that at once after `not_validating` or `shutting_down`.
 7. **Leave a dead endpoint quickly.** A machine that loses power resets no connection. When a node owes answers and has been silent for 100 ms, send it `GetLedger`
    or `GET /v1/ledger`, which a live node answers at once. If that takes more than 150 ms and two round trips, send its open requests elsewhere and set it aside for 5 s,
-   but only once a link to another endpoint is up. Do the same at once after a broken connection, or when a request has had no answer for four seconds.
+   but only once a link to another endpoint is up. Do the same at once after a broken connection, or when a request has had no answer for four seconds. The Rust SDK waits 32 s instead while the node answers others.
 
 Balancing can bring a child to the cluster before its parent. That is safe, but a long [chain](../../docs/protocol.md#chains) is quickest in order on one stream, as `sweep` sends it.
 

@@ -34,7 +34,8 @@ type transport struct {
 	token   string
 	current atomic.Uint32
 	// A call keeps its place while it pauses, so that refusals slow the client down.
-	places chan struct{}
+	places  chan struct{}
+	retries retryBudget
 }
 
 // sender makes one HTTP request to one endpoint, and decodes a reply of status 200. Without reply, it expects 204.
@@ -88,6 +89,7 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 			unusable[endpoint] = true
 		}
 		if err == nil || (isRefusal && !refusal.Retry) || len(unusable) == len(t.urls) {
+			t.retries.noteAnswer(pause > firstPause)
 			return err
 		}
 		wait, movesOn := pause, !isRefusal || refusal.RetryElsewhere
@@ -97,9 +99,7 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 		if isRefusal && (!movesOn || pause > firstPause || len(t.urls) == 1) {
 			wait = max(pause, time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 		}
-		select {
-		case <-time.After(wait + rand.N(wait/2)):
-		case <-ctx.Done():
+		if !sleep(ctx, wait+rand.N(wait/2)) || !t.retries.await(ctx) {
 			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 	}

@@ -4,6 +4,7 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ApiError, UnavailableError } from "./errors.js";
+import { RetryBudget } from "./retries.js";
 import type { CallOptions, resolve } from "./settings.js";
 
 export const ANSWER_WITHIN_MS = 4000;
@@ -42,6 +43,7 @@ export class Transport {
   readonly #settings: ReturnType<typeof resolve>;
   readonly #tryForMs: number;
   readonly #agents: { http: http.Agent; https: https.Agent };
+  readonly #retries = new RetryBudget();
   #turn = 0;
   #open = 0;
   readonly #waiting = new Set<() => void>();
@@ -90,11 +92,16 @@ export class Transport {
       const turn = this.#turn;
       const url = urls[turn % urls.length]!;
       try {
-        return await attempt((path, body, method) =>
+        const answer = await attempt((path, body, method) =>
           this.#send(method ?? (body ? "POST" : "GET"), new URL(path, url), body, signal),
         );
+        this.#retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
+        return answer;
       } catch (error) {
-        if (error instanceof ApiError && !error.retry) throw error;
+        if (error instanceof ApiError && !error.retry) {
+          this.#retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
+          throw error;
+        }
         if (LASTING_FAULT.test(String((error as NodeJS.ErrnoException).code))) unusable.add(url);
         if (!signal.aborted || !cause) cause = error;
         const { afterMs, elsewhere } = (error instanceof ApiError && error.retry) || { afterMs: 0, elsewhere: true };
@@ -102,6 +109,7 @@ export class Transport {
         const isFresh = elsewhere && pauseMs === FIRST_PAUSE_MS && urls.length > 1;
         const waitMs = Math.max(pauseMs, isFresh ? 0 : afterMs) * (1 + Math.random() / 2);
         await sleep(waitMs, undefined, { signal }).catch(() => undefined);
+        await this.#retries.wait(signal);
       }
     }
     throw new UnavailableError(`no endpoint has answered: ${String(cause)}`, { cause });

@@ -164,8 +164,11 @@ struct Window {
     calls: f32,
     cause: Cause,
     until: Duration,
-    /// From when until when payments have lately waited for it, with no long break.
-    wanted: Option<(Duration, Duration)>,
+    /// When it was last used up, if that was lately.
+    wanted_at: Option<Duration>,
+    /// The time for which it has been used up, less that for which it has not.
+    full_for: Duration,
+    ticked_at: Duration,
 }
 
 impl Credit {
@@ -181,7 +184,7 @@ impl Credit {
     /// Notes that the limit is used up.
     pub fn note_used_up(&mut self, now: Duration) {
         let window = self.window.get_or_insert(Window::new(now, LONGEST_SPAN, 0.0, Cause::SlowShard));
-        window.wanted = Some((window.wanted.map_or(now, |(since, _)| since), now));
+        window.wanted_at = Some(now);
         window.until = now + LIMIT_LINGERS;
     }
 
@@ -205,7 +208,7 @@ impl Credit {
         self.sampled_at.get_or_insert(now);
         // The room went to payments that never reached the shard. A limit that followed its few replies would never end.
         if let Some(window) = &mut self.window
-            && window.wanted.is_some_and(|(_, last)| last == now)
+            && window.wanted_at == Some(now)
             && (2 * open) as f32 <= window.calls
             && silence < STANDING_DELAY
             && self.periods.slow == 0
@@ -263,6 +266,10 @@ impl Credit {
         self.periods.slow > 0
     }
 
+    pub fn is_leader_busy(&self) -> bool {
+        self.was_leader_busy
+    }
+
     /// Whether the shard probably has a queue, from which replies will yet come.
     pub fn has_queue(&self) -> bool {
         (self.is_slow() || self.was_leader_busy) && self.periods.empty < EMPTY_PERIODS
@@ -270,7 +277,7 @@ impl Credit {
 
     /// Whether payments have lately waited for it.
     pub fn is_wanted(&self) -> bool {
-        self.window.as_ref().is_some_and(|it| it.wanted.is_some())
+        self.window.as_ref().is_some_and(|it| it.wanted_at.is_some())
     }
 }
 
@@ -288,19 +295,32 @@ impl Periods {
 
 impl Window {
     fn new(now: Duration, span: Duration, calls: f32, cause: Cause) -> Self {
-        Self { span, calls, cause, until: now + LIMIT_LINGERS, wanted: None }
+        Self {
+            span,
+            calls,
+            cause,
+            until: now + LIMIT_LINGERS,
+            wanted_at: None,
+            full_for: Duration::ZERO,
+            ticked_at: now,
+        }
     }
 
     /// A busy leader's limit is left out while it is far from being reached, since any limit makes payments cost more.
     fn limit(&mut self, now: Duration, open: usize, spare: usize) -> Option<Limit> {
-        self.wanted.take_if(|(_, last)| now >= *last + LIMIT_LINGERS);
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        self.full_for = match self.wanted_at == Some(now) {
+            true => (self.full_for + elapsed).min(2 * PATIENCE),
+            false => self.full_for.saturating_sub(elapsed),
+        };
+        self.wanted_at.take_if(|at| now >= *at + LIMIT_LINGERS);
         let is_pressed = self.cause == Cause::Pressure;
         // With spare calls that grow as the root of the others, a validator that has few gains on one that has many.
         let calls = self.calls + if is_pressed { self.calls.sqrt() + 2.0 } else { spare as f32 };
-        let is_patient = !is_pressed || self.wanted.is_none_or(|(since, _)| now < since + PATIENCE);
+        let is_patient = !is_pressed || self.full_for < PATIENCE;
         let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
         let limit =
             Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false };
-        (!is_pressed || self.wanted.is_some() || 2 * open >= limit.calls).then_some(limit)
+        (!is_pressed || self.wanted_at.is_some() || 2 * open >= limit.calls).then_some(limit)
     }
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tollgate_flow::{Credit, Limit, Replies, STANDING_DELAY, UsualWrite};
 use tollgate_topology::timeouts::{
-    DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, QUIET_FOR, RAFT_TICK, SUSPECT_AFTER, UNREACHABLE_AFTER,
+    DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, QUIET_FOR, RAFT_TICK, RESEND_AFTER, SUSPECT_AFTER,
+    UNREACHABLE_AFTER,
 };
 use tollgate_topology::{NodeId, Now};
 
@@ -17,6 +18,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const _: () = assert!(QUIET_FOR.as_millis() + RAFT_TICK.as_millis() < STANDING_DELAY.as_millis());
 /// Two routes to a shard seldom differ by this much.
 pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(150);
+
+/// A **blind** copy is one that only a timer calls for. The calls may all be queued, so a shard gets this many in a second, and a few
+/// more for each reply to a call that was copied.
+const BLIND_COPIES: usize = 32;
+const BLIND_COPIES_PER_REPLY: usize = 4;
 
 /// A member counts as heard for this long after it has replied to a status query.
 const MEMBER_HEARD_FOR: Duration = Duration::from_secs(1);
@@ -50,6 +56,8 @@ pub(crate) struct ShardHealth {
     /// Since when that list has not been empty.
     members_heard_since: Now,
     pub credit: Credit,
+    /// How many [blind copies](BLIND_COPIES) may be sent, and when that is next renewed.
+    blind_copies: (usize, Now),
     /// When the latest write that the shard has answered was sent.
     reached: Now,
 }
@@ -58,6 +66,8 @@ pub(crate) struct ShardHealth {
 #[derive(Clone, Default)]
 pub(crate) struct Period {
     pub replies: Replies,
+    /// How many were to calls that had been sent again.
+    pub to_copies: usize,
     reached: Now,
 }
 
@@ -93,6 +103,7 @@ impl ShardHealth {
     pub fn count(&mut self, replies: &Period) {
         self.reached = self.reached.max(replies.reached);
         self.credit.hear(replies.replies);
+        self.blind_copies.0 += BLIND_COPIES_PER_REPLY * replies.to_copies;
     }
 
     pub fn hear_member(&mut self, now: Now, member: NodeId) {
@@ -175,6 +186,23 @@ impl ShardHealth {
     /// the shard was slow in the last period, is still replying, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
         self.credit.has_queue() && self.reached <= sent
+    }
+
+    /// Returns whether a request that was sent at this time may be sent again now that its timer is due, and if so counts it.
+    pub fn take_copy(&mut self, now: Now, sent: Now) -> bool {
+        if self.reached > sent {
+            return true;
+        }
+        if now >= self.blind_copies.1 {
+            self.blind_copies = (BLIND_COPIES, now + RESEND_AFTER);
+        }
+        let left = &mut self.blind_copies.0;
+        std::mem::replace(left, left.saturating_sub(1)) > 0
+    }
+
+    /// Whether its leader is late only because it is busy.
+    pub fn is_only_busy(&self, now: Now) -> bool {
+        self.credit.is_leader_busy() && !self.leaderless && self.silence(now) < SUSPECT_AFTER
     }
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,

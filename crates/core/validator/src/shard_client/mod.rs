@@ -1,7 +1,8 @@
 //! Sends each request to the leader of the shard that owns its ID, and matches up the reply.
 //!
 //! When a shard falls silent, the [`ShardClient`] asks its members who leads, and when the leader has changed
-//! it sends everything outstanding again. A slow timer covers requests that were simply lost. It also limits
+//! it sends everything outstanding again. A request is also sent again once a later one has been answered. A timer
+//! covers the rest, but sends only a few copies until one is answered. It also limits
 //! new work for a shard that is down or congested, since work that waits past its deadline is wasted.
 
 mod batches;
@@ -361,6 +362,7 @@ impl<T: Copy> ShardClient<T> {
             outstanding.parked = true;
             return None;
         }
+        self.replies.to_copies += usize::from(outstanding.copied && *reply != ShardReply::Elsewhere);
         // Another copy of a refused Claim may yet be granted, so the call stays until it is abandoned.
         if outstanding.copied
             && outstanding.is_claim()
@@ -537,6 +539,9 @@ impl<T: Copy> ShardClient<T> {
         due.sort_unstable();
         for (.., place, lost) in due {
             if wanted(&self.calls.singles[place].purpose) {
+                if !self.may_copy(now, place) {
+                    continue;
+                }
                 let losses = if lost { self.calls.singles[place].losses + 1 } else { 0 };
                 self.resend(now, place);
                 self.calls.singles[place].losses = losses;
@@ -551,6 +556,18 @@ impl<T: Copy> ShardClient<T> {
             self.log_oldest_call(now);
             self.calls.shrink();
             self.batches.shrink();
+        }
+    }
+
+    /// A call whose leader has changed is always sent again. Any other may be a blind copy, of which a shard gets few.
+    fn may_copy(&mut self, now: Now, place: usize) -> bool {
+        let call = &self.calls.singles[place];
+        let to = self.batches.destination(self.map.position(call.request.op.prefix()));
+        match (call.sent_to.filter(|&it| Some(it) == to), call.owed_since) {
+            (Some((_, group)), Some(since)) if !call.parked => {
+                self.healths.get_mut(&group).is_none_or(|health| health.take_copy(now, since))
+            }
+            _ => true,
         }
     }
 

@@ -25,11 +25,15 @@ impl<T> SingleCall<T> {
 }
 
 impl<T: Copy> ShardClient<T> {
-    /// Puts the status queries that are due to every member of their shards.
+    /// Puts the status queries that are due to every member of their shards. A leader that is answering but busy is given longer.
     pub(super) fn recall(&mut self, now: Now) {
         let mut due = BTreeMap::<usize, Vec<_>>::new();
         for (_, call) in self.calls.singles.iter_mut().filter(|(_, call)| call.recall_at <= now) {
             let Some(payment) = call.status_of() else { continue };
+            let health = self.healths.get(&self.map.route(payment.prefix()).group);
+            if now < call.began + RESEND_AFTER && health.is_some_and(|it| it.is_only_busy(now)) {
+                continue;
+            }
             call.recall_at = call.next_copy(now);
             due.entry(self.map.position(payment.prefix())).or_default().push((call.request.call, payment));
         }

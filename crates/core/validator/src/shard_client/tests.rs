@@ -280,6 +280,30 @@ fn a_lost_burst_with_nothing_after_it_is_found_by_one_copy() {
 }
 
 #[test]
+fn a_stalled_shard_gets_few_copies_but_calls_that_were_lost_are_all_soon_sent_again() {
+    const CALLS: usize = 5000;
+    let ((mut shard_client, group), at) = (to_one_shard(), Duration::from_millis);
+    (0..CALLS)
+        .for_each(|_| _ = shard_client.ask(Now::ZERO, &call(Op::Read(Read::Status(PaymentId([0; 32]))))));
+    dispatch(&mut shard_client);
+    let mut copies_at = |ms, answered: &[u64]| {
+        for &call in answered {
+            shard_client.take_reply(at(ms), call, &ShardReply::NotFound);
+            shard_client.heard(at(ms), group);
+        }
+        shard_client.review(at(ms), true, |()| true);
+        calls_sent(&mut shard_client)
+    };
+    let mut copies = Vec::from_iter((0..30).flat_map(|tick| copies_at(50 * tick, &[])));
+    assert_eq!(copies.len(), 32);
+    let rounds = (30..34).map(|tick| {
+        copies = copies_at(50 * tick, &copies);
+        copies.len()
+    });
+    assert_eq!(32 + rounds.sum::<usize>(), CALLS);
+}
+
+#[test]
 fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
     let (mut shard_client, group) = to_one_shard();
     let [lost, answered, _queued] = [0, 10, 20].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));

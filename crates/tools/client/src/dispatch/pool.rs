@@ -27,6 +27,9 @@ const LATENCY_OFFSET_S: f64 = 0.002;
 /// A client that routes keeps every link busy. So a node that answers nothing for longer than an election takes is cut off from the
 /// others, even if it gives signs of life.
 const ROUTED_SILENCE: Duration = Duration::from_secs(1);
+/// A node that is answering other requests is only busy, and to leave it would send them all again. It gets this many times the
+/// patience, which by default outlasts the longest that it may keep a status query.
+const PATIENCE_WHILE_ANSWERING: u32 = 8;
 /// [`Policy::InTurn`] gives up a stream after this much silence. The time doubles up to three times while no answer
 /// comes, in case the endpoint is only slow.
 const IN_TURN_SILENCE: Duration = Duration::from_secs(1);
@@ -199,7 +202,8 @@ impl Pool {
         let peer @ Peer { heard_at, silences, .. } = &self.peers[endpoint];
         peer.oldest_open().is_some_and(|sent| match self.is_balanced {
             true => {
-                now > sent + self.patience
+                (now > sent + self.patience && now > *heard_at + self.patience / 4)
+                    || now > sent + self.patience * PATIENCE_WHILE_ANSWERING
                     || (peer.is_unresponsive && self.has_responsive_link())
                     || (now > sent.max(*heard_at) + ROUTED_SILENCE && self.do_others_answer(now))
             }
@@ -284,5 +288,19 @@ mod tests {
             pool.peers.iter().filter(|it| it.link.is_some()).count()
         });
         assert_eq!(opening, [1, 1, 1, 2]);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_answers_other_requests_is_not_left_for_a_late_one() {
+        let (endpoints, patience) =
+            (vec![Endpoint::new("http://127.0.0.1:7400").unwrap()], Duration::from_secs(4));
+        let (policy, (events, _)) = (Policy::balanced(&endpoints, 1), tokio::sync::mpsc::unbounded_channel());
+        let (mut pool, sent) = (Pool::new(endpoints, policy, patience, events), Instant::now());
+        pool.peers[0].windows[1].send(sent);
+        let is_hung = [(5, 0), (5, 5), (31, 31), (33, 33)].map(|(now_s, heard_s)| {
+            pool.peers[0].heard_at = sent + Duration::from_secs(heard_s);
+            pool.is_hung(sent + Duration::from_secs(now_s), 0)
+        });
+        assert_eq!(is_hung, [true, false, false, true]);
     }
 }
