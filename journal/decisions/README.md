@@ -40,6 +40,7 @@
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)
 - [What the fixes since 1.0.0 cost the main job](cost-of-the-fixes-after-the-release.md)
 - [What keeping every payment costs](costs.md)
+- [Credit from busy leaders](credit.md)
 - [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
 - [A cursor names the epoch that issued it](cursors-name-their-epoch.md)
 - [Damaged logs and torn writes](damaged-logs.md)

@@ -122,7 +122,7 @@ the two apart at first, so it is patient.
 
 1. A stream becomes a **flood** when its newest payment can expect to wait 600 ms. The estimate is the wait of its oldest, times the ratio of
    what it has lately offered to what it was served.
-2. What it had queued by then is still served, even under backpressure. Its new payments are refused after waiting 50 ms, so the client soon hears of the trouble.
+2. What it had queued by then is still served. Its new payments are refused after waiting 50 ms, so the client soon hears of the trouble.
 3. It stops being a flood when nothing has been refused for 250 ms.
 4. No payment waits for more than a second.
 
@@ -141,17 +141,11 @@ Only when it sends 64 times what it is served does the rest wait there, and [rec
 ## In detail: look-ups are refused last
 
 A client needs status queries most when its payments are in doubt. So look-ups have a queue of their own, which has [a third of the work](polls-and-forgeries.md)
-and no limit on waiting. They are charged first against the rate limit, some memory is kept for them, and neither backpressure nor a slow shard
+and no limit on waiting. They are charged first against the rate limit, some memory is kept for them, and no lack of [credit](credit.md)
 refuses them. A stream with 16,384 unanswered look-ups is not read until some are answered. Its look-ups also wait while all streams together have too many, and a client may have half of the 131,072 that others leave free. Nor does the deadline of 3 s refuse a status query while its
 shard is answering. The query waits for up to 30 s, and the intervals between its copies double. A query for a shard that is down waits 3 s for a follower's answer. Once one has
 waited in vain while 256 were waiting at its lane, a query is refused as soon as every member that is heard has said that it cannot tell. If no member is heard, only 256 may wait, and the rest are refused at once.
 So they do not hold up their streams.
-
-## In detail: backpressure between nodes
-
-Most of a lane's work comes from other nodes' clients, so floods at quick nodes could leave a slow node no time for its own. A lane in that
-state signals **backpressure** in the responses of the shards that it leads. For the next 20 ms, a node that hears it refuses payments for those
-shards, but only from floods that offer a third more than they are served. It never takes a stream below a quarter of an equal share.
 
 ## In detail: memory, and the choice of a lane
 

@@ -2,7 +2,7 @@
 
 - **Decision:** A lane that falls behind signals backpressure, and validators then refuse the requests of floods for the shards that it
   leads.
-- **Status:** In use, with the narrower meaning of a flood in [retry-storms.md](retry-storms.md). A client's single calls are now [one stream](retry-storms.md#single-calls).
+- **Status:** Replaced by [credit](credit.md). The rules for a silent shard, at the end, still hold.
 - **Key figure:** With one node 25% slower, other clients' p99 in a surge was 54 to 114 ms. Without it, and with one node 35% slower, it was
   98 to 276 ms.
 - **What lost:** A window steered by latency, refusing at the leader, pacing all nodes to the slowest, and sparing a node's followers too.
@@ -144,13 +144,13 @@ A request gets its own only if it is parked or turned away, if a route changes, 
 
 | the shard | what the validator does |
 | --- | --- |
-| is slow: for 600 ms, three writes in four take over 150 ms | It allows only about as many open requests as the shard answered in [the last 600 ms](stalls-at-the-peak.md), and has further payments wait in [a line](lines.md). That limit stays until it has not been used up for a second, since whatever was refused is about to come back. While no write is slow, it only grows. It resends a request only if the shard has answered a later write. Settle and Release are always sent. |
+| is slow, or has a busy leader | It limits the calls that are open there, by [credit](credit.md#in-detail), and has further payments wait in [a line](lines.md). Settle and Release are always sent. |
 | is silent for 200 ms | It asks the shard's members who leads. In a cluster of over 128 shards it waits up to a second longer. |
 | is silent for 500 ms, with the same allowance | A client's request that reaches its deadline of 3 s while waiting for this shard is told `no_majority`. A shard that is answering replies just before that deadline, so that the client hears the true reason. |
 | is silent for 1.2 s | If a follower still names the same leader, the fault lies between that leader and this node. Requests and responses then take a **detour** through the follower, until the direct path works again. |
 | is silent for 2 s | It tells new work for this shard `no_majority` at once, so that it cannot crowd out work for other shards. A status query is still put to the shard's members, for 3 s. |
 
-The node refuses payments that would wait in vain [before it checks their signatures](../../crates/server/admission/src/backpressure.rs). A shard that comes back
+The node refuses payments that would wait in vain [before it checks their signatures](../../crates/server/admission/src/screen.rs). A shard that comes back
 from silence is let in gradually, by the same limit.
 
 An [Offer](../../docs/architecture.md#offers) counts against its home only from when its claims are granted, so a slow input does not make the home look slow.

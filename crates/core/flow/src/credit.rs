@@ -266,7 +266,7 @@ impl Credit {
         self.periods.slow > 0
     }
 
-    pub fn is_leader_busy(&self) -> bool {
+    pub fn was_leader_busy(&self) -> bool {
         self.was_leader_busy
     }
 

@@ -202,7 +202,7 @@ impl ShardHealth {
 
     /// Whether its leader is late only because it is busy.
     pub fn is_only_busy(&self, now: Now) -> bool {
-        self.credit.is_leader_busy() && !self.leaderless && self.silence(now) < SUSPECT_AFTER
+        self.credit.was_leader_busy() && !self.leaderless && self.silence(now) < SUSPECT_AFTER
     }
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,

@@ -1,0 +1,74 @@
+# Credit from busy leaders
+
+- **Decision:** A leader says in its replies whether its lane is busy. If it is and its writes are late, each validator keeps only about 100 ms of that shard's work open. The rest waits in lines, or in the fair queue if most shards are full.
+- **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 260 ms at the median and 550 ms at p99, so the aim of 300 ms is missed.
+- **Key figure:** In the simulator, three teams that were offered twice their capacity accepted 97% of it. Before, they fell to nothing at 120%, or at 90% once a leader was killed.
+- **What lost:** Judging by the leader's word alone, judging by delay alone, one window for the whole node, and credit that the leader counts out.
+
+## The problem
+
+Team leaders collapsed on 63 machines at 500,000 a second, and accepted 167,000. Followers admitted payments while their own lanes were idle, so the mailbox paced nothing. The only other limit began after 600 ms of slow writes, and allowed 600 ms of work.
+
+The simulator's lanes took no time, so it could not show this. They now [can](../../crates/testing/sim/src/processor.rs): a turn takes all input, and costs 100 µs for each request to a shard. Nine nodes in three teams then carry about 6,000 payments a second, and collapse as the real ones did.
+The model has no relays, signatures or clients that retry, and it charges as much for a small request as for a large one.
+
+## What feeds a collapse
+
+We printed what each long turn held.
+
+1. **Dry runs and renewals.** Once a write takes 400 ms, a validator that is not busy [begins with a dry run](cautious-attempts.md), and renews each claim every 100 ms. A team's follower is never busy. Renewals were over nine tenths of a collapsed leader's input,
+   and kept it collapsed even under a tight limit. Nobody had suspected them. A validator is no longer cautious for 5 s after any leader has said that it is busy.
+2. **Late feedback.** Replies come once a turn, so a rule that takes a step for each reply slows down just when it is needed. Steps are now in proportion to time.
+3. **Timed copies.** A silent shard was sent every open call again each second, and each status query went to all its members after 200 ms.
+
+## Figures
+
+These are single runs of `claim_limit/overload.rs` or of its first form, which is deterministic. Cells give the accepted share of the capacity once the load had lasted a few seconds. "Before" is the first form with its signal switched off, which lacks the old backpressure, as the simulator always did.
+
+| | before | the leader's word alone, at 85% | the same, at 95% | **delay and word, and no caution** |
+| --- | --- | --- | --- | --- |
+| a ramp to 120% | 0 | 100 | 101 | 101 |
+| a step from 60% to 200% | a claim outlasted 10 s | 100 | 99 | 97 |
+| its p50 and p99 in the node, ms | | 350, 720 | 350, 800 | 265, 550 |
+| a step from idle to 200%, and then syncs of 60 ms | 1 | 0 | 0 | 104 |
+| hops of 13 ms, offered 200% | 0 | 82 | 0 | 95 |
+| a leader is killed at 90% | 0 to 26 | 90 after 2 s | 90 after 2 s | 90 after 2 s |
+| one leader at a quarter of the speed, offered 80% (about 48 is possible) | 0 | 25 | 27 to 65 | 49 |
+
+The last column changed several things at once, and we did not part them. A second after the surge, p99 was back at 56 ms. A target of 40 ms of queueing gave a median of 245 ms and 97%, and one of 60 ms gave 290 ms and 100%.
+With the delay in the rule, a threshold of 50% did as well as one of 65%.
+
+Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a second for 10 s, once each. They accepted 482 a second before, 13,000 with the leader's word alone, and 61,000 with both. The runs were half an hour apart, so only the size of the difference counts.
+
+## The options
+
+- **The leader's word alone,** as in TCP's explicit congestion notice: the span shrinks while the leader is saturated. It needs a high threshold, or it holds distant zones at that share. But a lane on a two-core machine is full at about 60%, since the network needs the same cores.
+- **Delay alone** needs the time of a write with no queue. A standing queue passes for that time, and a disk that turns slow passes for a queue. So the usual time rises only while few leaders are busy. We did not build it without that.
+- **One window for the node** was the prototype. One slow leader of eighteen can hold the whole window, so it needs limits for each shard anyway. With those, "most shards are full" is enough.
+- **Credit that a leader counts out** would need a new message, and the leader cannot see the queues before it, in sockets and relays. The bit that backpressure used was already in every reply.
+
+## Wrong guesses
+
+- That a line's room could be counted once a tick. Newcomers then took the room that replies had freed, and those in line waited until they were refused.
+- That an equal share of a line was fair. One waiting payment of a modest client halved the line of a large one, so shares are now max-min.
+- That a limit costs nothing while it is not reached. Any limit turns [quiet Claims](../../crates/core/ledger/src/proposer/offered.rs) off, so one that is under half used is left out.
+
+## What is left
+
+- A payment waits in the line of each full shard in turn, which makes the p99 of an overload. Wide payments wait longest.
+- A full cluster loses the gain of quiet Claims, which in the simulator is about a tenth. So it has two stable rates.
+- A bottleneck that makes no leader busy, such as a narrow link, still gets 600 ms of work.
+- A refusal tells the client its reason and a fixed delay, but its cause is only in the metrics.
+
+## In detail
+
+[`Credit`](../../crates/core/flow/src/credit.rs) judges each shard at every tick of 50 ms in which it has replied.
+
+- **Busy** is a mean over 100 ms of the time by the clock that the lane's thread spends in turns.
+- **The usual write** is the mean over all shards. It falls freely, and rises by at most 10 ms a tick, and only if under a quarter of the replies come from busy leaders.
+  Writes have **queued** if their mean exceeds by 50 ms both five quarters of that and what the node's own disk and witnesses would need.
+- **The span** begins at 200 ms for a busy leader, and at 600 ms after three slow periods of 200 ms. It about halves in 200 ms while writes queue, and about doubles in 400 ms otherwise, up to 600 ms.
+- **The limit** is the rate of replies times the span, plus its root and 2 for a busy leader, or plus 2 to 32 for a slow shard. It does not fall while writes are quick. A gap in the replies counts as 200 ms at most, since slow disks answer in bursts.
+  If the limit is used up by payments that never reach the shard, it grows by half at each tick. It ends a second after it was last used up or needed.
+- **A line** is short once its limit has been used up for 1.2 s longer than it has not. Each client may always have four payments in it.
+- **A blind copy** is one that only a timer calls for. A shard gets 32 a second, and four more for each reply to a call that was copied. Parked calls do not count. A status query goes to a shard's members after 1 s, and not 200 ms, while its leader is busy and answering.
