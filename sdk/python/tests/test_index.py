@@ -5,6 +5,7 @@ import queue
 import shutil
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -221,6 +222,13 @@ def test_of_two_refunds_that_are_made_at_once_only_one_is_paid(
         submit(cluster, first, shop)
         with pytest.raises(ValueError, match="^10 of that payment is left"):
             second.result()
+
+
+def test_two_refunds_that_are_alike_are_two_payments(cluster: Cluster, index: Index) -> None:
+    buy(cluster, SecretKey.generate(), shop := SecretKey.generate(), 30, "order")
+    (paid,), expiry = index.history(shop.address), int(time.time())
+    first, second = (index.refund(paid, 10, expiry=expiry) for _ in range(2))
+    assert first.inputs == second.inputs and first.id != second.id
 
 
 def test_a_wallets_receipt_is_not_refunded(cluster: Cluster, index: Index) -> None:

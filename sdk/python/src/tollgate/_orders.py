@@ -14,6 +14,7 @@ from .errors import RequestError
 from .payment import Kind, Payment, check_hex
 
 _DOMAIN = b"tollgate/transfer/v1"
+_WRONG = "the index gave a payment that is not the one asked for, so it was not signed"
 
 Payee = tuple[str | None, int | None]
 """An owner and an amount. A refund may leave either to the index."""
@@ -49,7 +50,14 @@ class Order:
 
     def check(self, offer: Json) -> Payment:
         """One of the index's `bodies`. It pays some of the payees, or none if it only merges the payer's coins."""
-        payment, first, count = Payment.decode(bytes.fromhex(offer["body"])), offer["first"], offer["count"]
+        try:
+            payment, first, count = (
+                Payment.decode(bytes.fromhex(offer["body"])),
+                offer["first"],
+                offer["count"],
+            )
+        except ValueError as error:
+            raise RequestError(_WRONG) from error
         payer, wanted = parse_address(self.item["from"]), self.payees[first : first + count]
         key = hashlib.sha256(_DOMAIN + first.to_bytes(4) + self.item["key"].encode()).digest()[:16]
         paid, change = payment.outputs[:count], payment.outputs[count:]
@@ -64,7 +72,7 @@ class Order:
             )
             or (count and (payment.key, payment.reference) != (key, self.reference))
         ):
-            raise RequestError("the index gave a payment that is not the one asked for, so it was not signed")
+            raise RequestError(_WRONG)
         return payment
 
 

@@ -6,7 +6,6 @@ import re
 import secrets
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from typing import Self
 from urllib.parse import urlencode
 
@@ -167,8 +166,10 @@ class Index:
         if not offer["count"]:
             raise InsufficientFunds("that takes too many coins, which `Transfers.refund` would merge")
         # Without its key it suits a cluster of any format. It has the body's inputs, so the index counts it as that body.
+        # A new nonce keeps apart two refunds whose bodies differ only in their keys.
         body = order.check(offer)
-        return replace(body, key=None, expiry=min(body.expiry, expiry or body.expiry))
+        expiry = min(body.expiry, expiry or body.expiry)
+        return Payment.transfer(body.inputs, body.outputs, body.reference, expiry=expiry)
 
     def _next_step(self, order: Order, after: str | None, deadline: float) -> tuple[Json, str | None]:
         """Waits until the order is paid, or has bodies to sign. `after` carries what the index has said to this call."""
