@@ -13,6 +13,8 @@ import (
 	"math"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -137,6 +139,40 @@ func TestEachKeyPaysOnceAndRefundsStopAtTheSale(t *testing.T) {
 	}
 }
 
+func TestAnAssetIsMintedTransferredFedAndRedeemed(t *testing.T) {
+	c, file := connect(t), filepath.Join(t.TempDir(), "euros.json")
+	bank, till, bob := tollgate.GenerateKey(), tollgate.GenerateKey(), tollgate.GenerateKey()
+	for _, words := range [][]string{
+		{"register", "EUR", "--decimals", "2", "--out", file, "--issuer", bank.Owner().Address(), "--redeemer", till.Owner().Address(), "--recovery", bank.Owner().Address()},
+		{"sign", file, "--key", os.Getenv("ISSUER_KEY")},
+		{"submit", file},
+	} {
+		if said, err := exec.Command(os.Getenv("TOLLGATE_BINARY"), append([]string{"proposal"}, words...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%s", said)
+		}
+	}
+	for ; len(c.ledger.Assets) < 2; time.Sleep(100 * time.Millisecond) {
+		c.ledger = must(c.Ledger(c.ctx))
+	}
+	mint := tollgate.Mint([]tollgate.Output{{Owner: c.alice.Owner(), Amount: 100, Asset: "EUR"}}, c.Expiry(5*time.Minute))
+	must(0, c.Submit(c.ctx, must(mint.Sign(c.ledger, bank))))
+
+	index, details := must(tollgate.NewIndex(c.config)), tollgate.Details{Key: "a", Asset: "EUR", Reference: []byte("a")}
+	id := must(tollgate.NewTransfers(c.Client, index).Transfer(c.ctx, must(tollgate.AccountOf(c.alice)), bob.Owner(), 70, details))
+	paid := must(index.WaitForInvoice(c.ctx, tollgate.PaymentRequest{Ledger: c.ledger.ID, Payee: bob.Owner(), Amount: 70, Reference: "a", Asset: "EUR"}))
+	reader := must(feed.NewReader(c.config, feed.FromStart(), bob.Owner()))
+	defer reader.Close()
+	var fed []feed.Payment
+	for len(fed) == 0 {
+		fed = must(reader.Next(c.ctx))
+	}
+	coins := must(index.Of("EUR").CoinsFor(c.ctx, bob.Owner(), 70))
+	if paid.ID != id || coins[0] != fed[0].Coins()[0] || must(c.CoinStatus(c.ctx, coins[0])) != tollgate.Unspent || must(index.Balance(c.ctx, bob.Owner())).Sign() != 0 {
+		t.Error(paid, coins)
+	}
+	must(0, c.Submit(c.ctx, must(tollgate.Redeem(coins, nil, c.Expiry(5*time.Minute)).Sign(c.ledger, bob, till))))
+}
+
 func TestTheIndexRoundsNothing(t *testing.T) {
 	c := connect(t)
 	index, alice := must(tollgate.NewIndex(c.config)), c.alice.Owner()
@@ -238,4 +274,36 @@ func BenchmarkSubmitAll(b *testing.B) {
 	b.ResetTimer()
 	must(0, errors.Join(c.SubmitAll(c.ctx, payments)...))
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "payments/s")
+}
+
+// BenchmarkTransfer has 64 callers, each with its own payer.
+func BenchmarkTransfer(b *testing.B) {
+	c, shop := connect(b), tollgate.GenerateKey().Owner()
+	transfers, payers := tollgate.NewTransfers(c.Client, must(tollgate.NewIndex(c.config))), make([]tollgate.Account, 64)
+	for i := range payers {
+		c.alice = tollgate.GenerateKey()
+		c.mint(1, uint64(b.N)+1)
+		payers[i] = must(tollgate.AccountOf(c.alice))
+	}
+	run := func(count int, prefix string) []time.Duration {
+		waits := make([]time.Duration, count)
+		var callers sync.WaitGroup
+		for i, payer := range payers {
+			callers.Go(func() {
+				for n := i; n < count; n += len(payers) {
+					began := time.Now()
+					must(transfers.Transfer(c.ctx, payer, shop, 1, tollgate.Details{Key: prefix + strconv.Itoa(n)}))
+					waits[n] = time.Since(began)
+				}
+			})
+		}
+		callers.Wait()
+		return slices.Sorted(slices.Values(waits))
+	}
+	run(len(payers), "warm-up ")
+	b.ResetTimer()
+	waits := run(b.N, "")
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "transfers/s")
+	b.ReportMetric(1000*waits[b.N/2].Seconds(), "p50-ms")
+	b.ReportMetric(1000*waits[b.N*99/100].Seconds(), "p99-ms")
 }

@@ -29,6 +29,7 @@ def test_the_guide() -> None:
         environment["TOLLGATE_INDEX"] = cluster.index_url
         environment["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
         for command in (
+            ["bash", "-euo", "pipefail", "-c", examples("sh first")],
             [sys.executable, "-c", examples("python")],
             ["bash", "-euo", "pipefail", "-c", examples("sh")],
         ):

@@ -1,6 +1,10 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { generateKeyPairSync, sign } from "node:crypto";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   Client,
@@ -75,6 +79,47 @@ test("each key pays once, and refunds stop at the sale", PATIENT, async () => {
   await transfers.refund(shop, sales[0]!, { key: "b" });
   assert.deepEqual(await index.balances(shop.address), new Map([["", 1191n]]));
   assert.equal(await index.balance(shop.address, { asset: "EUR" }), 0n);
+});
+
+test("an asset is minted, transferred, fed and redeemed", PATIENT, async (t) => {
+  const [bank, till, alice, bob] = [
+    SecretKey.generate(),
+    SecretKey.generate(),
+    SecretKey.generate(),
+    SecretKey.generate(),
+  ];
+  const [asset, index, cwd] = ["EUR", new Index(), await mkdtemp(`${tmpdir()}/tollgate-`)];
+  t.after(() => rm(cwd, { recursive: true }));
+  const propose = (...words: string[]) => execFileSync(process.env.TOLLGATE_BINARY!, ["proposal", ...words], { cwd });
+  const roles = ["--issuer", bank.address, "--redeemer", till.address, "--recovery", bank.address];
+  propose("register", asset, "--decimals", "2", "--out", "euros.json", ...roles);
+  propose("sign", "euros.json", "--key", process.env.ISSUER_KEY!);
+  propose("submit", "euros.json");
+  let ledger = await client.ledger();
+  while (ledger.assets!.length < 2) ledger = await sleep(100).then(() => client.ledger());
+  await client.submit(
+    Payment.mint([{ owner: alice.owner, amount: 100n, asset }], { expiry: client.expiry() }).sign(ledger, bank),
+  );
+
+  const id = await new Transfers(client).transfer(alice, bob.address, 70n, { key: "a", asset, reference: "a" });
+  const paid = await index.waitForInvoice({
+    ledger: ledger.id,
+    address: bob.address,
+    amount: 70n,
+    asset,
+    reference: "a",
+  });
+  const coins = await index.coinsFor(bob.address, 70n, { asset });
+  assert.deepEqual(
+    [paid.id, await client.coinStatus(coins[0]!), await index.balance(bob.address)],
+    [id, "unspent", 0n],
+  );
+  for await (const [fed] of new FeedReader({ from: "start", owners: [bob.address] })) {
+    if (!fed) continue;
+    assert.deepEqual(fed.signed.payment.coins[0], coins[0]);
+    break;
+  }
+  await client.submit(Payment.redeem(coins, [], { expiry: client.expiry() }).sign(ledger, bob, till));
 });
 
 test("the index rounds nothing", PATIENT, async () => {

@@ -1,5 +1,6 @@
 //! `tollgate wallet`, as a shop uses it and as its customers might abuse it.
 
+mod assets;
 mod copies;
 
 use std::fs::{self, File};
