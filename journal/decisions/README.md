@@ -170,6 +170,7 @@
 - [A node's threads](threads.md)
 - [One timetable for a large, busy grid](timetable.md)
 - [Making a slow payment explain itself](traces.md)
+- [The clients' transfers keep no state, and the wallet keeps its anchors](transfers-in-the-clients.md)
 - [Transfers that pay once](transfers.md)
 - [Two starts of one node](twins.md)
 - [Raising the format with no command](unattended-raise.md)

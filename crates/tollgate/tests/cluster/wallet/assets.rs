@@ -16,7 +16,8 @@ async fn with_euros(cluster: &TestCluster) -> [WalletCli<'_>; 2] {
 async fn an_order_is_paid_taken_and_refunded_only_in_its_asset() {
     let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [shop, bob] = with_euros(&cluster).await;
-    let (address, request) = (shop.address("address"), shop.address("address --invoice a --due 50 --asset EUR"));
+    let (address, request) =
+        (shop.address("address"), shop.address("address --invoice a --due 50 --asset EUR"));
     bob.refuses(&format!("pay {address} 71 --asset EUR --deadline 90"), "the wallet holds 70");
     bob.refuses(&format!("pay {request} --asset USD"), "in another asset, EUR");
     bob.refuses("mint 1 --asset USD", "no asset USD");
@@ -29,7 +30,8 @@ async fn an_order_is_paid_taken_and_refunded_only_in_its_asset() {
     let sale = told(&bob.run(&format!("pay {request} --deadline 90"))["coins"][0]);
     backup.refuses(&format!("pay {request} --deadline 90"), "already paid");
     shop.refuses(&format!("receive {sale} --invoice a"), "amount and asset");
-    let (till, receive) = (shop.copy("till", "key"), format!("receive {sale} --invoice a --asset EUR --deadline 90"));
+    let (till, receive) =
+        (shop.copy("till", "key"), format!("receive {sale} --invoice a --asset EUR --deadline 90"));
     assert_eq!(shop.run(&receive)["asset"], "EUR");
     till.refuses(&receive, "already taken");
 
@@ -37,7 +39,10 @@ async fn an_order_is_paid_taken_and_refunded_only_in_its_asset() {
     shop.run(&format!("refund {} 20 --asset EUR --deadline 90", &sale[..64]));
     shop.run("redeem 10 --asset EUR --deadline 90");
     let said = till.run("balance --deadline 90");
-    assert_eq!((&said["balance"], &said["other_assets"]), (&json!("1050"), &json!([{ "asset": "EUR", "balance": "90" }])));
+    assert_eq!(
+        (&said["balance"], &said["other_assets"]),
+        (&json!("1050"), &json!([{ "asset": "EUR", "balance": "90" }]))
+    );
     assert_eq!(backup.run("balance --asset EUR --deadline 90")["balance"], "40");
 }
 
