@@ -50,6 +50,7 @@ impl Bucket {
         set_bits(self.matching(VACANT)).next()
     }
 
+    #[inline]
     pub fn occupied(&self) -> impl Iterator<Item = usize> + use<> {
         set_bits(self.matching(VACANT) ^ ((1 << CELLS) - 1))
     }

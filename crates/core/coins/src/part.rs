@@ -7,8 +7,8 @@ use std::iter::Sum;
 
 use tollgate_payment::Amount;
 
-use crate::CoinTag;
 use crate::bucket::{Bucket, CELLS};
+use crate::{CoinTag, prefetch_at};
 
 /// Load factors, as percentages of cells in use. A new part starts at or a little below the target, and is replaced
 /// when its load leaves the range from the minimum to the maximum.
@@ -17,6 +17,8 @@ const TARGET_LOAD: usize = 85;
 const MAX_LOAD: usize = 91;
 /// The allocator hands out large blocks in multiples of this.
 const BLOCK_BYTES: usize = 64 << 10;
+/// The processor does not foresee a walk through the buckets, which skips their empty cells.
+const READ_AHEAD_BYTES: usize = 4 * size_of::<Bucket>();
 
 /// Sums over a set of coins, which do not depend on how the coins are laid out.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -28,6 +30,7 @@ pub struct CoinTotals {
 }
 
 impl CoinTotals {
+    #[inline]
     pub fn add(&mut self, tag: CoinTag, amount: Amount) {
         self.coins += 1;
         self.amount += u128::from(amount.get());
@@ -188,12 +191,15 @@ impl Part {
     /// Visits the coins that were here when the capture began, and ends it for this part.
     pub fn capture(&mut self, mut visit: impl FnMut(CoinTag, Amount)) {
         let mut counted = CoinTotals::default();
-        self.for_each(|tag, amount, is_new| {
-            counted.add(tag, amount);
-            if !is_new {
-                visit(tag, amount);
-            }
-        });
+        self.for_each(
+            #[inline(always)]
+            |tag, amount, is_new| {
+                counted.add(tag, amount);
+                if !is_new {
+                    visit(tag, amount);
+                }
+            },
+        );
         assert_eq!(counted, self.totals, "the coins in memory are damaged, and must not reach a checkpoint");
         let undo = self.undo.take().expect("the part awaits a capture");
         undo.spent.into_iter().for_each(|(tag, amount)| visit(tag, amount));
@@ -204,8 +210,10 @@ impl Part {
     }
 
     /// Visits each coin, with whether it is newer than the capture that this part awaits.
+    #[inline(always)]
     fn for_each(&self, mut visit: impl FnMut(CoinTag, Amount, bool)) {
         for (number, bucket) in self.buckets.iter().enumerate() {
+            prefetch_at(std::ptr::from_ref(bucket).addr() + READ_AHEAD_BYTES, size_of::<Bucket>());
             let created = self.undo.as_ref().map_or(0, |undo| undo.created[number]);
             for cell in bucket.occupied() {
                 visit(bucket.tag(cell), bucket.amount(cell), created & 1 << cell != 0);

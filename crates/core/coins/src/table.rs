@@ -36,8 +36,8 @@ pub struct CoinTable {
     /// There is always at least one part. The parts that a capture has yet to copy are at the end.
     parts: Vec<Part>,
     count: u64,
-    /// Coins that the capture has copied out of a part, and has not yet returned to its caller.
-    copied: Option<CoinChunk>,
+    /// The chunks that the capture has made of a part, and has not yet returned to its caller.
+    copied: Vec<CoinChunk>,
 }
 
 /// Some coins of one part, as they are kept in a checkpoint.
@@ -56,7 +56,7 @@ impl Default for CoinTable {
             starts: Starts::new(vec![CoinTag::floor(0)]),
             parts: vec![Part::with_room_for(0)],
             count: 0,
-            copied: None,
+            copied: Vec::new(),
         }
     }
 }
@@ -156,7 +156,7 @@ impl CoinTable {
         starts[0] = CoinTag::floor(0);
         let count = parts.iter().map(|part| part.len() as u64).sum();
         self.count -= count;
-        Self { starts: Starts::new(starts), parts, count, copied: None }
+        Self { starts: Starts::new(starts), parts, count, copied: Vec::new() }
     }
 
     /// A prefix with about half the coins below it, judged by a sample of one part.
@@ -174,29 +174,20 @@ impl CoinTable {
     }
 
     pub fn begin_capture(&mut self) {
-        self.copied = None;
+        self.copied.clear();
         self.parts.iter_mut().for_each(Part::begin_capture);
     }
 
     /// The next chunk of the capture, of about `max_bytes` at most. `None` means that the capture is complete.
     pub fn capture(&mut self, max_bytes: usize) -> Option<CoinChunk> {
-        let mut rest = self.copied.take().or_else(|| self.copy_next_part())?;
-        let bytes = max_bytes.max(1).next_multiple_of(STORED_COIN_BYTES);
-        let first = rest.coins.len().saturating_sub(bytes);
-        let mut packed = Packer::with_capacity(rest.coins.len() - first);
-        for coin in rest.coins[first..].as_chunks::<STORED_COIN_BYTES>().0 {
-            let (tag, amount) = coin.split_last_chunk().expect("a coin is longer");
-            packed.verbatim(tag);
-            packed.number(u64::from_le_bytes(*amount));
+        if self.copied.is_empty() {
+            self.copy_next_part(max_bytes.div_ceil(STORED_COIN_BYTES).max(1));
         }
-        rest.coins.truncate(first);
-        let chunk = CoinChunk { coins: packed.finish(), ..rest };
-        self.copied = (!rest.coins.is_empty()).then_some(rest);
-        Some(chunk)
+        self.copied.pop()
     }
 
     pub fn abandon_capture(&mut self) {
-        self.copied = None;
+        self.copied.clear();
         self.parts.iter_mut().for_each(Part::abandon_capture);
     }
 
@@ -220,19 +211,31 @@ impl CoinTable {
     }
 
     fn is_capturing(&self) -> bool {
-        self.copied.is_some() || self.parts.last().is_some_and(Part::awaits_capture)
+        !self.copied.is_empty() || self.parts.last().is_some_and(Part::awaits_capture)
     }
 
-    fn copy_next_part(&mut self) -> Option<CoinChunk> {
+    /// Packs the coins as it reads them. A copy of the whole part would take fresh memory, whose page faults cost more than the packing.
+    fn copy_next_part(&mut self, chunk_coins: usize) {
         let number = self.parts.partition_point(|part| !part.awaits_capture());
-        let part = self.parts.get_mut(number)?;
-        let mut coins = Vec::with_capacity(part.weight() * STORED_COIN_BYTES);
-        part.capture(|tag, amount| {
-            coins.extend_from_slice(&tag.0.to_le_bytes());
-            coins.extend_from_slice(&amount.get().to_le_bytes());
-        });
-        let part_coins = (coins.len() / STORED_COIN_BYTES) as u32;
-        Some(CoinChunk { part_start: self.starts.tags()[number], part_coins, coins })
+        let Some(part) = self.parts.get_mut(number) else { return };
+        let room = chunk_coins.min(part.weight()) * STORED_COIN_BYTES;
+        let (mut chunks, mut packed, mut part_coins, mut left) =
+            (Vec::new(), Packer::with_capacity(room), 0, chunk_coins);
+        part.capture(
+            #[inline(always)]
+            |tag, amount| {
+                if left == 0 {
+                    chunks.push(std::mem::replace(&mut packed, Packer::with_capacity(room)).finish());
+                    left = chunk_coins;
+                }
+                packed.verbatim(&tag.0.to_le_bytes());
+                packed.number(amount.get());
+                (part_coins, left) = (part_coins + 1, left - 1);
+            },
+        );
+        chunks.push(packed.finish());
+        let part_start = self.starts.tags()[number];
+        self.copied.extend(chunks.into_iter().map(|coins| CoinChunk { part_start, part_coins, coins }));
     }
 
     /// Starts a new part at `at`, which lies inside part `number`.
