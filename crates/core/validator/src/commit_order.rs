@@ -7,28 +7,38 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tollgate_payment::PaymentId;
 
 /// `T` is a Commit.
 pub(crate) struct CommitOrder<T> {
-    /// The payments whose Commit is still to go, each with the children that wait behind it.
-    behind: HashMap<PaymentId, Vec<(PaymentId, T)>>,
+    /// The payments whose Commit is still to go. Most are here for a while, so the set holds only short names, and stays in the cache.
+    expected: HashSet<u64>,
+    /// The children that wait behind some of those.
+    behind: HashMap<u64, Vec<(PaymentId, T)>>,
+}
+
+/// Bits of the digest. Should two payments share them, a child is only held for a while, or sent early.
+#[inline]
+fn short(payment: &PaymentId) -> u64 {
+    u64::from_le_bytes(payment.0.as_chunks().0[1])
 }
 
 impl<T> CommitOrder<T> {
     pub fn new() -> Self {
-        Self { behind: HashMap::new() }
+        Self { expected: HashSet::new(), behind: HashMap::new() }
     }
 
     /// Makes the payment's children wait until its Commit is sent or it [steps aside](Self::step_aside).
+    #[inline]
     pub fn expect(&mut self, payment: PaymentId) {
-        self.behind.entry(payment).or_default();
+        self.expected.insert(short(&payment));
     }
 
     /// Whether a child of this payment would have to wait.
+    #[inline]
     pub fn holds_up_children(&self, payment: &PaymentId) -> bool {
-        self.behind.contains_key(payment)
+        self.expected.contains(&short(payment))
     }
 
     /// Sends the Commit now, or right after its parent's.
@@ -39,8 +49,8 @@ impl<T> CommitOrder<T> {
         commit: T,
         mut send: impl FnMut(&T),
     ) {
-        if let Some(children) = parent.and_then(|parent| self.behind.get_mut(&parent)) {
-            children.push((payment, commit));
+        if let Some(parent) = parent.filter(|parent| self.holds_up_children(parent)) {
+            self.behind.entry(short(&parent)).or_default().push((payment, commit));
             self.expect(payment);
         } else {
             send(&commit);
@@ -49,11 +59,16 @@ impl<T> CommitOrder<T> {
     }
 
     /// Stops holding up the payment's descendants, and sends their Commits, parents first.
+    #[inline]
     pub fn step_aside(&mut self, payment: PaymentId, mut send: impl FnMut(&T)) {
-        let mut free = VecDeque::from(self.behind.remove(&payment).unwrap_or_default());
+        if !self.expected.remove(&short(&payment)) || self.behind.is_empty() {
+            return;
+        }
+        let mut free = VecDeque::from(self.behind.remove(&short(&payment)).unwrap_or_default());
         while let Some((child, commit)) = free.pop_front() {
             send(&commit);
-            free.extend(self.behind.remove(&child).into_iter().flatten());
+            self.expected.remove(&short(&child));
+            free.extend(self.behind.remove(&short(&child)).into_iter().flatten());
         }
     }
 }
@@ -79,7 +94,7 @@ mod tests {
         (1..=5).for_each(|number| commit_order.expect(link(number)));
         let sent = [3, 2, 5, 1, 4].map(|number| granted(&mut commit_order, number));
         assert_eq!(sent, [&[][..], &[], &[], &[1, 2, 3], &[4, 5]]);
-        assert!(commit_order.behind.is_empty());
+        assert!(commit_order.behind.is_empty() && commit_order.expected.is_empty());
     }
 
     #[test]

@@ -367,12 +367,14 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     }
 
     /// The tail's assets, less the first `skipped`. Version 1 has none.
-    #[inline]
+    #[inline(always)]
     fn assets_from(&self, skipped: u16) -> &[[u8; ASSET_BYTES]] {
-        match self.version() {
-            1 => &[],
-            _ => &self.body()[self.tail_start() + KEY_BYTES..].as_chunks().0[usize::from(skipped)..],
-        }
+        if self.version() == 1 { &[] } else { &self.assets_of_tail()[usize::from(skipped)..] }
+    }
+
+    #[inline(never)]
+    fn assets_of_tail(&self) -> &[[u8; ASSET_BYTES]] {
+        self.body()[self.tail_start() + KEY_BYTES..].as_chunks().0
     }
 
     fn check_rules(&self) -> Result<(), InvalidPayment> {
