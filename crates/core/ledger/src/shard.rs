@@ -1,6 +1,7 @@
 //! A shard as the state machine of its Raft group, and its periodic work.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{Author, Authors, History};
@@ -8,7 +9,7 @@ use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
-use tollgate_topology::{ClientId, IdRange, Incarnation, Now};
+use tollgate_topology::{ClientId, IdRange, Incarnation, NodeId, Now};
 
 use crate::Divergence;
 use crate::bounds::Rise;
@@ -241,6 +242,12 @@ impl<H: History> Shard<H> {
     /// Tells validators of all the grants that only their homes have been sent, since some of those may not have arrived.
     pub fn reveal_grants(&mut self) {
         self.proposer.iter_mut().for_each(|proposer| proposer.reveal_due(Now::MAX));
+    }
+
+    /// After a tick: a prefix of each home that seems not to have acted on a grant, and the nodes that have lately sent grants here.
+    pub fn late_homes(&self) -> Option<(&[u32], BTreeSet<NodeId>)> {
+        let proposer = self.proposer.as_ref().filter(|it| !it.late_homes.is_empty())?;
+        Some((&proposer.late_homes, proposer.granters.nodes().collect()))
     }
 
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again

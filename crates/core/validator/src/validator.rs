@@ -239,6 +239,16 @@ impl Validator {
         self.shard_client.try_to_tell(client, Op::Grant(grant))
     }
 
+    /// Asks who leads the shards with these prefixes, if the leader in the map `is_silent`. No reply is owed to a grant, so a lane that
+    /// sends a shard nothing else would otherwise hear of a new leader only from the directory.
+    pub fn doubt_leaders(&mut self, now: Now, prefixes: &[u32], is_silent: impl Fn(NodeId) -> bool) {
+        for &prefix in prefixes {
+            if self.map().route(prefix).serving_node().is_none_or(&is_silent) {
+                self.shard_client.probe(now, prefix);
+            }
+        }
+    }
+
     /// `request` has the tag of the client's request, if there is one, and when that came.
     fn start(
         &mut self,

@@ -45,6 +45,9 @@ fn cost(input: &SimInput) -> f64 {
     match input {
         SimInput::ClientRequest(..) => CLIENT_REQUEST,
         SimInput::Message(_, LaneMessage::Requests { requests, .. }) => requests.views().count() as f64,
+        SimInput::Message(_, LaneMessage::Bundle { parts, .. }) => {
+            parts.iter().flat_map(|(_, requests)| requests.views()).count() as f64
+        }
         SimInput::Message(_, LaneMessage::Replies { replies, .. }) => REPLY * replies.len() as f64,
         SimInput::Message(_, message) => {
             REPLICATED_BYTE * borsh::object_length(message).expect("a message has a length") as f64

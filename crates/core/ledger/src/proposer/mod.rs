@@ -151,7 +151,9 @@ pub(crate) struct Proposer {
     pub offer_stats: OfferStats,
     /// False only if no row of `busy` has a withheld reply.
     may_have_withheld: bool,
-    granters: Granters,
+    pub granters: Granters,
+    /// The homes whose claims the last tick found unsettled, though their grants were sent long ago. Each is given by a prefix.
+    pub late_homes: Vec<u32>,
     arrivals: Option<Box<Arrivals>>,
     queue: Queue,
     drain: Drain,
@@ -191,6 +193,7 @@ impl Proposer {
             offer_stats: OfferStats::default(),
             may_have_withheld: false,
             granters: Granters::default(),
+            late_homes: Vec::new(),
             tuning,
             replies: Replies::new(),
             grants: Vec::new(),
@@ -651,6 +654,7 @@ impl Proposer {
         self.pace.tick(now, self.queue.bytes() > 0);
         self.drain.tick(now, self.queue.bytes());
         self.contests.expire(now);
+        self.late_homes.clear();
         self.reveal_due(now);
         self.granters.tick();
         self.offers.expire(now);

@@ -10,7 +10,7 @@ use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::QUIET_FOR;
-use tollgate_topology::{ClientId, Now, Timestamp};
+use tollgate_topology::{ClientId, NodeId, Now, Timestamp};
 
 use super::arrivals::{Completion, Source};
 use super::queue::Sender;
@@ -49,12 +49,14 @@ pub(super) struct Withheld {
     caller: ReplyTo,
     watermark: Timestamp,
     due: Now,
+    /// The prefix of the payment's ID.
+    home: u32,
 }
 
 /// The lanes that have sent grants here since the tick before last, with many repeats. A leader that steps down takes their grants
 /// with it, and must tell them.
 #[derive(Default)]
-pub(super) struct Granters {
+pub(crate) struct Granters {
     earlier: Vec<Requester>,
     latest: Vec<Requester>,
 }
@@ -65,6 +67,10 @@ impl Granters {
         if self.latest.last() != Some(&from) {
             self.latest.push(from);
         }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.earlier.iter().chain(&self.latest).map(|it| it.node)
     }
 
     pub fn tick(&mut self) {
@@ -96,7 +102,12 @@ impl Proposer {
         claim: &ClaimStep,
         watermark: Timestamp,
     ) {
-        let reply = Withheld { caller: sender.caller, watermark, due: sender.arrived + QUIET_FOR };
+        let reply = Withheld {
+            caller: sender.caller,
+            watermark,
+            due: sender.arrived + QUIET_FOR,
+            home: claim.payment.prefix(),
+        };
         let is_quiet =
             sender.waiting.is_quiet && now < reply.due && !self.tuning.sampling.includes(&claim.payment);
         match self.busy.withheld(&claim.coin) {
@@ -126,6 +137,7 @@ impl Proposer {
         for withheld in self.busy.all_withheld() {
             if let Some(reply) = withheld.take_if(|it| it.due <= time) {
                 reached("offers: a grant was told in the end");
+                self.late_homes.extend((time < Now::MAX).then_some(reply.home));
                 reply.send(&mut self.replies);
             }
             self.may_have_withheld |= withheld.is_some();

@@ -464,7 +464,7 @@ impl<T: Copy> ShardClient<T> {
         }
     }
 
-    fn probe(&mut self, now: Now, prefix: u32) {
+    pub fn probe(&mut self, now: Now, prefix: u32) {
         let route = self.map.route(prefix);
         if self.healths.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
             let probe = || Dispatch::Probe { group: route.group, term: route.term };

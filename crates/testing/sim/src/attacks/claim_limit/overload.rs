@@ -220,6 +220,18 @@ fn a_cluster_near_its_capacity_recovers_from_the_death_of_a_leader() {
     });
 }
 
+/// The directory is silent, and the other leaders send the dead one only grants, to which no reply is owed.
+#[test]
+fn leaders_that_send_only_grants_find_a_dead_leaders_successor() {
+    run(1, 3 * CAPACITY, |script, load| {
+        load.offer(script, 40, 1);
+        script.world.crash(servers(script, true)[0]);
+        load.offer(script, 40, 3);
+        let after = load.offer(script, 40, 1);
+        assert!(load.wait_ms(after, 99) <= 60);
+    });
+}
+
 /// Four payments in nine do not need that team, which is 35% of the capacity. It can do about 12% itself.
 #[test]
 fn a_team_at_a_quarter_of_the_speed_does_not_hold_up_the_others_payments() {
