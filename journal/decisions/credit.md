@@ -38,7 +38,7 @@ These are single runs of `claim_limit/overload.rs` or of its first form, which i
 The last column changed several things at once, and we did not part them. A second after the surge, p99 was back at 56 ms. A target of 40 ms of queueing gave a median of 245 ms and 97%, and one of 60 ms gave 290 ms and 100%.
 With the delay in the rule, a threshold of 50% did as well as one of 65%.
 
-Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a second for 10 s, once each. They accepted 482 a second before, 13,000 with the leader's word alone, and 61,000 with both. The runs were half an hour apart, so only the size of the difference counts.
+Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a second for 10 s, once each. They accepted 482 a second before, 13,000 with the leader's word alone, and 61,000 with both. The runs were twenty minutes apart, so only the size of the difference counts.
 
 ## The options
 
@@ -51,7 +51,7 @@ Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a
 
 - That a line's room could be counted once a tick. Newcomers then took the room that replies had freed, and those in line waited until they were refused.
 - That an equal share of a line was fair. One waiting payment of a modest client halved the line of a large one, so shares are now max-min.
-- That a limit costs nothing while it is not reached. Any limit turns [quiet Claims](../../crates/core/ledger/src/proposer/offered.rs) off, so one that is under half used is left out.
+- That a limit costs nothing while it is not reached. A limit turns [quiet Claims](../../crates/core/ledger/src/proposer/offered.rs) off for the payments that need its shard, so one that is under half used is left out.
 
 ## What is left
 

@@ -306,7 +306,7 @@ impl Window {
         }
     }
 
-    /// A busy leader's limit is left out while it is far from being reached, since any limit makes payments cost more.
+    /// A busy leader's limit is left out while it is far from being reached, since a limit makes its shard's payments cost more.
     fn limit(&mut self, now: Duration, open: usize, spare: usize) -> Option<Limit> {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         self.full_for = match self.wanted_at == Some(now) {

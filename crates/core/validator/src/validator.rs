@@ -162,8 +162,11 @@ impl Validator {
 
     fn begin_or_refuse(&mut self, now: Now, (Arrival { at, tag, client, payment }, outcome): Departure) {
         let is_cautious = self.caution.is_due(now, self.shard_client.last_very_slow_write);
+        // A limit on a shard follows its replies, so while there is one they must all come.
+        let is_quiet = self.may_be_quiet && !self.shard_client.limits_a_shard_of(&payment);
         match outcome {
             Ok(()) => self.start(now, Some((tag, at)), client, |it| {
+                it.is_quiet = is_quiet;
                 TaskKind::Submit(if is_cautious {
                     Attempt::begin_cautiously(payment, it)
                 } else {
@@ -262,8 +265,6 @@ impl Validator {
         let Self { shard_client, commit_order, tickets, output: ValidatorOutput { contested, .. }, .. } =
             self;
         let (task, deadline) = ((self.tasks.vacant_key(), self.started), now + self.tuning.deadline);
-        // A limit on a shard follows its replies, so while there is one they must all come.
-        let is_quiet = self.may_be_quiet && !shard_client.limits_any();
         let mut offered = OfferedCalls::default();
         let work = begin(&mut TaskContext {
             now,
@@ -271,7 +272,7 @@ impl Validator {
             task,
             client,
             offered: &mut offered,
-            is_quiet,
+            is_quiet: false,
             shard_client,
             commit_order,
             tickets,

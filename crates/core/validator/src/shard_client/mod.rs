@@ -16,7 +16,7 @@ use std::time::Duration;
 use slab::Slab;
 use tollgate_flow::{Limit, UsualWrite};
 use tollgate_ledger::{Op, Read, Requests, ShardReply, ShardRequest, Ticket, Waiting};
-use tollgate_payment::{PaymentId, RetryReason};
+use tollgate_payment::{Payment, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{
     OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER, VERY_SLOW_WRITE,
@@ -116,6 +116,11 @@ impl<T: Copy> ShardClient<T> {
     #[inline]
     pub fn limits_any(&self) -> bool {
         !self.limits.is_empty()
+    }
+
+    #[inline]
+    pub fn limits_a_shard_of(&self, payment: &Payment) -> bool {
+        self.limits_any() && self.map.prefixes_of(payment).any(|prefix| self.limit_of(prefix).is_some())
     }
 
     /// The position of the limit on the shard with this prefix.
