@@ -20,7 +20,16 @@ A fourth showed in a script: a dead partner counted as current for a second, and
 ## Not built: acknowledging across a gap
 
 A replica that lacks a long log or a snapshot could sync new entries meanwhile, so that its shard commits at once. The witnesses would keep answers right. But an ack would then rest on one whole replica and one that cannot lead.
-If the leader's disk died, the shard would need the absent member's log joined to that tail, by a kind of recovery that does not exist. So [a majority that needs a snapshot](../open-bugs/claims-wait-for-a-snapshot.md) still waits for it.
+
+[A model](../../crates/testing/witness-model/src/gaps.rs) of three replicas and four entries (15,384 states) shows that this withstands one disk that is lost or old, given three rules. It finds a loss or a lasting wait without each.
+
+| rule | without it | what the product lacks for it |
+| --- | --- | --- |
+| The gap holds only committed entries. | An acknowledgement stands for an entry that the leader alone has. | A second run of entries for a group, in the log and in Raft's count |
+| The old state stays until the gap is filled. | Two followers that lagged in turn each drop what the other lacks. | A snapshot that is installed under a tail, where today new entries end a fetch |
+| Any replica fills a gap, with no leader. | After the leader's disk is lost, each survivor has part of the log, and neither can seal. | Copying entries between followers, and votes for a log with a gap |
+
+The model takes the witnesses for one sound mark, and the log for one history. We built none of it, so [a majority that needs a snapshot](../open-bugs/claims-wait-for-a-snapshot.md) still waits for it.
 
 ## In detail
 

@@ -18,7 +18,7 @@ Raft lets a follower acknowledge an entry only when it has all that came before,
 The copy [no longer begins again](../fixed-bugs/checkpoint-restarts-snapshot.md), and the replica that is current [reports acked payments](../fixed-bugs/statuses-refused.md) meanwhile. The wait itself remains.
 
 Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
-only copy of a committed entry without being able to lead, so elections and rejoining would need new arguments for their safety. Neither was built.
+only copy of a committed entry without being able to lead, so elections and rejoining would need [three new rules](../decisions/catching-up.md#not-built-acknowledging-across-a-gap). Neither was built.
 
 The copy [no longer waits for senders that hang](../fixed-bugs/urgent-snapshots-displace-each-other.md#the-present-rule).
 

@@ -2,6 +2,7 @@
 
 mod cold_start;
 mod family;
+mod gaps;
 mod group;
 mod notes;
 mod numbers;
