@@ -66,6 +66,23 @@ impl Postgres {
         self.process.take().into_iter().for_each(|mut it| _ = it.wait());
     }
 
+    /// Takes a backup while it runs.
+    pub fn back_up(&self) -> Result<()> {
+        let flags = ["--pgdata=backup", "--checkpoint=fast", "--no-sync", "--dbname", &self.url()];
+        ensure!(self.command("pg_basebackup")?.args(flags).status()?.success(), "no backup: {}", self.log());
+        Ok(())
+    }
+
+    /// Kills it, and replaces its data with the backup.
+    pub fn put_back(&mut self) -> Result<()> {
+        self.kill();
+        let folder = self.folder.path();
+        fs::rename(folder.join("data"), folder.join("old"))?;
+        fs::rename(folder.join("backup"), folder.join("data"))?;
+        _ = fs::remove_dir_all(folder.join("old"));
+        Ok(())
+    }
+
     /// To the server and its children.
     pub fn signal(&self, signal: Signal) {
         let Some(process) = &self.process else { return };

@@ -35,6 +35,7 @@ mod scale_in;
 mod scale_out;
 mod team_leaders;
 mod thousand;
+mod transfers;
 mod upgrade;
 mod validator_crash;
 mod witnesses;
@@ -94,6 +95,7 @@ pub const ALL: &[Scenario] = &[
     reshard_faults::SCENARIO,
     feed::SCENARIO,
     index::SCENARIO,
+    transfers::SCENARIO,
     thousand::SCENARIO,
     hot::storm::SCENARIO,
     hot::sweeps::RIVALS,
