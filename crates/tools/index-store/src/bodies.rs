@@ -88,7 +88,7 @@ impl Snapshot<'_> {
         }));
         let (sql, mut spent) =
             ("SELECT posting FROM keyed_entries WHERE key > $1 AND key <= $2", HashSet::new());
-        for row in self.transaction.run_each(sql, &ranges).await? {
+        for row in self.transaction.query_each(sql, &ranges).await? {
             spent.extend(row[0].decode::<Posting>()?.spent().map(|it| it.coin));
         }
         Ok(spent)
@@ -107,7 +107,7 @@ impl Snapshot<'_> {
         let order = if are_largest { "DESC" } else { "ASC" };
         let sql = format!("SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key {order} LIMIT $3");
         let mut found = HashMap::<_, Vec<_>>::new();
-        for row in self.transaction.run_each(&sql, &ranges).await? {
+        for row in self.transaction.query_each(&sql, &ranges).await? {
             let coin = coins::coin(row[0].bytes())?;
             found.entry(Account::of(&coin)).or_default().push(coin);
         }

@@ -138,18 +138,22 @@ async fn play(harness: &mut Harness) -> Result<()> {
     told.extend(mint(harness, &client, wallets.iter().chain(&merchant).map(|it| (it, 1 << 40))).await?);
     let payees = Arc::<[Address]>::from_iter(wallets.iter().map(|it| Address(it.public())));
     let owners = HashSet::from_iter(world.payers.iter().chain(&wallets).chain(&merchant).map(SecretKey::public));
-    for (payers, callers, [per_s, p50, p99, lag], aim) in [
-        (wallets, rate / 5, ["transfers_per_s", "transfer_p50_ms", "transfer_p99_ms", "index_lag_s"], 20_000.0),
-        (merchant, rate / 20, ["hot_transfers_per_s", "hot_p50_ms", "hot_p99_ms", "hot_index_lag_s"], 5_000.0),
+    for (payers, callers, [per_s, p50, p99, lag, index_cpu, postgres_cpu], aim) in [
+        (wallets, rate / 5, ["transfers_per_s", "transfer_p50_ms", "transfer_p99_ms", "index_lag_s", "index_cpu_us", "postgres_cpu_us"], 20_000.0),
+        (merchant, rate / 20, ["hot_transfers_per_s", "hot_p50_ms", "hot_p99_ms", "hot_index_lag_s", "hot_index_cpu_us", "hot_postgres_cpu_us"], 5_000.0),
     ] {
         let reader = &processes[0].api;
         reader.get(payers[0].public(), "balance?wait_for=now").await?;
         harness.note(format_args!("{} callers pay from {} wallets", callers.max(1), payers.len()));
-        let (began, accounts) = (Instant::now(), payers.into_iter().map(Account::from).collect());
+        let (accounts, cpu) = (payers.into_iter().map(Account::from).collect(), || [processes[0].cpu_time(), server.cpu_time()]);
+        let (began, cpu_before) = (Instant::now(), cpu());
         let mut done = race(&doors[0], accounts, &payees, callers.max(1), Duration::from_secs(seconds)).await?;
         harness.report.at_least(per_s, done.len() as f64 / began.elapsed().as_secs_f64(), aim);
         let behind_us = i128::from(client.present().await?.latest().1) - number(&reader.status().await?["complete_until_us"]);
         harness.report.figure(lag, behind_us as f64 / 1e6);
+        for (name, (after, before)) in [index_cpu, postgres_cpu].into_iter().zip(cpu().into_iter().zip(cpu_before)) {
+            harness.report.figure(name, after.saturating_sub(before).as_micros() as f64 / done.len() as f64);
+        }
         done.sort_unstable();
         for (name, share) in [(p50, 50), (p99, 99)] {
             harness.report.figure(name, done[done.len() * share / 100].0.as_secs_f64() * 1e3);

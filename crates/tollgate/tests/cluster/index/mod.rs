@@ -1,6 +1,7 @@
 //! `tollgate index` on real clusters and databases. `disasters/losses/indexed.rs` takes it through a restore.
 
 mod access;
+mod assets;
 mod backups;
 mod copies;
 mod hook_faults;

@@ -179,6 +179,14 @@ impl Transaction<'_> {
         if parameters.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.run_each(sql, parameters)) }
     }
 
+    /// The same for a query of under ten parameters, which PostgreSQL then runs as one statement.
+    pub async fn query_each(&mut self, sql: &str, parameters: &[Row]) -> Result<Vec<Row>> {
+        if let Self::Sqlite(_) = self {
+            return self.run_each(sql, parameters).await;
+        }
+        self.run_on(&format!("SELECT found.* FROM {{given}}, LATERAL ({}) AS found", sql.replace('$', "c")), parameters).await
+    }
+
     /// Adds rows, which must be new. `table` may name its columns.
     pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
         if rows.is_empty() { Ok(()) } else { either!(self, it => it.insert(table, rows)) }

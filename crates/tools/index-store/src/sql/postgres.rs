@@ -19,6 +19,7 @@ const WORDS: &[(&str, &str)] = &[
     ("{bytes}", "bytea"),
     ("{rest of the schema}", include_str!("postgres.sql")),
     ("{drop the old trigger}", "DROP FUNCTION IF EXISTS merge_hook CASCADE"),
+    ("{do not compress the batches}", "ALTER TABLE bodies ALTER batch SET STORAGE EXTERNAL"),
     ("{greatest}", "greatest"),
     ("{clustered}", ""),
     ("{and a number}", ""),

@@ -18,6 +18,7 @@ const WORDS: &[(&str, &str)] = &[
     ("{bytes}", "BLOB"),
     ("{rest of the schema}", include_str!("sqlite.sql")),
     ("{drop the old trigger}", "DROP TRIGGER IF EXISTS merge_hook"),
+    ("{do not compress the batches}", ""),
     ("{greatest}", "max"),
     ("{clustered}", "WITHOUT ROWID"),
     ("{and a number}", ", number INTEGER PRIMARY KEY"),

@@ -99,7 +99,7 @@ impl Caller {
         Ok(caller)
     }
 
-    /// For a request that names its owners in its body, which is read only for a valid token. [Judge](Self::judge_payer) each.
+    /// For a request that names its owners in its body, which is read only for a valid token. [Judge](Self::judge_payers) each.
     pub async fn of_any_owner(api: &Arc<Api>, headers: &HeaderMap) -> Result<Self, ApiError> {
         let caller = Self::unjudged(api, headers, PublicKey([0; 32]))?;
         if api.tokens.authenticate(bearer_token(headers)).is_err() {
@@ -114,14 +114,22 @@ impl Caller {
     }
 
     /// A transfer holds the owner's coins for a while, so a token that only reads may make none.
-    pub async fn judge_payer(&self, owner: PublicKey) -> Result<Option<Access>, ApiError> {
-        match self.judge_for(owner).await? {
-            Some(Access { may_pay: Some(false), .. }) => Err(Denied::ScopeMissing(Scope::Pay).into()),
-            Some(Access { may_pay: None, .. }) => {
-                Err(unavailable("cluster_unavailable", "transfers need an upgraded cluster"))
-            }
-            access => Ok(access),
+    pub async fn judge_payers(&self, owners: Vec<PublicKey>) -> Result<Vec<Option<Access>>, ApiError> {
+        let (mut judged, mut accesses) = (HashMap::new(), Vec::new());
+        for &owner in &owners {
+            let access = match judged.get(&owner) {
+                Some(access) => *access,
+                None => self.judge_for(owner).await?,
+            };
+            match access.map(|it| (it.may_pay, it.is_for_every_owner)) {
+                Some((Some(false), _)) => return Err(Denied::ScopeMissing(Scope::Pay).into()),
+                Some((None, _)) => return Err(unavailable("cluster_unavailable", "transfers need upgraded nodes")),
+                Some((_, true)) => return Ok(vec![access; owners.len()]),
+                _ => judged.insert(owner, access),
+            };
+            accesses.push(access);
         }
+        Ok(accesses)
     }
 
     /// `None` if the token is valid, but for other owners.

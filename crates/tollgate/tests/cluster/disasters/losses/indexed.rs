@@ -3,6 +3,7 @@
 use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver, number};
 
 use super::*;
+use crate::index::transfers::{bodies_in, finish, result_of, submit, transfer};
 use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -72,4 +73,33 @@ async fn a_database_from_before_the_restore_is_rewound_alone() {
         .unwrap();
     let log = read_all(&new, &beside("old")).await;
     assert!(!log.contains("rewound"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_that_was_lost_or_stalled_pays_once_whoever_sends_it_again() {
+    let (disk, payee) = (Disk::empty(false).await.unwrap(), crate::support::new_key().public());
+    let mut old_bodies = Vec::new();
+    let disaster = Disaster::strike_after(async |old| {
+        let index = index_on(old, 0, &[disk.location()], &[]);
+        for key in ["lost", "stalled"] {
+            old_bodies.extend(bodies_in(&result_of(&index.api, &transfer(&old.alice, key, &[(payee, 3)])).await));
+        }
+        submit(old, &old.alice, &old_bodies[0]).await;
+    })
+    .await;
+    let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
+    let index = index_on(&new, 0, &[disk.location()], &[]);
+    // New bodies would choose these, and so conflict with no old one.
+    new.accept_all(&[new.sign(&Draft::mint(1, vec![to(&new.alice, 3); 2]))]).await;
+    assert!(balance(&index, new.alice.public()).await > 6);
+    for (key, old_body) in ["lost", "stalled"].into_iter().zip(&old_bodies) {
+        let transfer = transfer(&new.alice, key, &[(payee, 3)]);
+        let first = index.api.transfer(&transfer).await.unwrap();
+        let new_bodies = if first["state"] == "sign" { bodies_in(&first) } else { Vec::new() };
+        for body in new_bodies.iter().chain([old_body]) {
+            submit(&new, &new.alice, body).await;
+        }
+        assert_eq!(finish(&new, &index.api, &new.alice, &transfer).await["state"], "paid");
+    }
+    assert_eq!(balance(&index, payee).await, 6);
 }

@@ -154,9 +154,7 @@ pub(super) async fn make_transfers(
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause + pause / 2);
     }
-    for call in &calls {
-        caller.judge_payer(call.owner()).await.map(drop)?;
-    }
+    caller.judge_payers(calls.iter().map(Call::owner).collect()).await?;
     Ok((close, Json(Results { results: calls.into_iter().map(Call::into_outcome).collect() }))
         .into_response())
 }
@@ -165,11 +163,7 @@ pub(super) async fn make_transfers(
 async fn decide(caller: &Caller, calls: &mut [Call]) -> Result<(), ApiError> {
     let mut going = Vec::from_iter(calls.iter_mut().filter(|it| it.waits()));
     while !going.is_empty() {
-        // One by one, so that the first answer of the cluster serves the others.
-        let mut accesses = Vec::new();
-        for call in &going {
-            accesses.push(caller.judge_payer(call.owner()).await?);
-        }
+        let accesses = caller.judge_payers(going.iter().map(|it| it.owner()).collect()).await?;
         let orders =
             join_all(going.iter_mut().zip(accesses).map(|(call, access)| call.orders(&caller.api, access)))
                 .await;
