@@ -2,7 +2,8 @@
 //! put back from a backup or lost. The ledger must then have exactly one payment for each key, or each part of a payout,
 //! and it must be the one that every caller was told of.
 //!
-//! It then measures transfers among many wallets, and from one merchant who starts with one coin.
+//! It then measures transfers among many wallets and from one merchant who starts with one coin, a payout to all those wallets,
+//! and a transfer of a whole balance of small coins. Their sizes follow `--rate`.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use tokio::time::{sleep, timeout};
 use tollgate_bench::endpoints_of;
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_client::index::{Index, refund_reference};
-use tollgate_client::{Account, Client, Endpoint, KeyError, Message, Refund, SigningKey, TransferError, Transfers};
+use tollgate_client::{
+    Account, Client, Endpoint, KeyError, Message, Refund, SigningKey, TransferError, Transfers,
+};
 use tollgate_index_rig::{IndexProcess, Postgres, number};
 use tollgate_payment::{Address, Amount, Draft, Output, Payment, PaymentId, PublicKey, SecretKey, Signer};
 
@@ -32,9 +35,11 @@ use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedReques
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
     adjust: |spec| spec.proxied = false,
-    ..Scenario::new("transfers", "Repeat transfers while callers, nodes and the index fail, and its database goes back", |it| {
-        Box::pin(play(it))
-    })
+    ..Scenario::new(
+        "transfers",
+        "Repeat transfers while callers, nodes and the index fail, and its database goes back",
+        |it| Box::pin(play(it)),
+    )
 };
 
 const PAYERS: usize = 24;
@@ -44,6 +49,8 @@ const OPEN_KEYS: u64 = 40;
 const SALE: u64 = 100;
 const REFUND: u64 = 15;
 const SALES: usize = 30;
+/// The default rate gives a million.
+const SMALL_COINS_PER_RATE: usize = 50;
 const PART_PAYEES: usize = 1_000;
 /// A database that has gone back stops transfers for about 35 s.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -103,12 +110,17 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let mut server = Postgres::new(&["shared_buffers=1GB", "max_wal_size=4GB"]).await?;
     let process = |number, flags| IndexProcess::new(&harness.cluster, number, &[server.url()], flags);
     let mut processes = [process(0, &[])?, process(1, &["--api-only"])?];
-    let door = |it: &IndexProcess| Ok(Transfers::new(client.clone(), Index::new(Endpoint::new(&it.api.url)?)?).with_deadline(PATIENCE));
+    let door = |it: &IndexProcess| {
+        Ok(Transfers::new(client.clone(), Index::new(Endpoint::new(&it.api.url)?)?).with_deadline(PATIENCE))
+    };
     let doors = processes.iter().map(door).collect::<Result<Vec<_>>>()?;
 
     let payers = new_keys(harness, PAYERS);
     // Half have one coin, and the others many that differ, so that a second body need not conflict with the first.
-    let coins = payers.iter().zip(0..).flat_map(|(key, at)| (0..1 + at % 2 * 60).map(move |it| (key, 1_000_000 + it)));
+    let coins = payers
+        .iter()
+        .zip(0..)
+        .flat_map(|(key, at)| (0..1 + at % 2 * 60).map(move |it| (key, 1_000_000 + it)));
     let mut told = mint(harness, &client, coins).await?;
     let mut sales = Vec::new();
     for _ in 0..SALES {
@@ -136,22 +148,55 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let (rate, seconds) = (harness.report.rate as usize, (harness.seconds / 2).max(2));
     let (wallets, merchant) = (new_keys(harness, 5 * rate), new_keys(harness, 1));
     told.extend(mint(harness, &client, wallets.iter().chain(&merchant).map(|it| (it, 1 << 40))).await?);
+    let hoarder = new_keys(harness, 1).remove(0);
+    told.extend(mint(harness, &client, [(&hoarder, wallets.len() as u64)].into_iter()).await?);
     let payees = Arc::<[Address]>::from_iter(wallets.iter().map(|it| Address(it.public())));
-    let owners = HashSet::from_iter(world.payers.iter().chain(&wallets).chain(&merchant).map(SecretKey::public));
+    let owners =
+        HashSet::from_iter(world.payers.iter().chain(&wallets).chain(&merchant).chain([&hoarder]).map(SecretKey::public));
     for (payers, callers, [per_s, p50, p99, lag, index_cpu, postgres_cpu], aim) in [
-        (wallets, rate / 5, ["transfers_per_s", "transfer_p50_ms", "transfer_p99_ms", "index_lag_s", "index_cpu_us", "postgres_cpu_us"], 20_000.0),
-        (merchant, rate / 20, ["hot_transfers_per_s", "hot_p50_ms", "hot_p99_ms", "hot_index_lag_s", "hot_index_cpu_us", "hot_postgres_cpu_us"], 5_000.0),
+        (
+            wallets,
+            rate / 5,
+            [
+                "transfers_per_s",
+                "transfer_p50_ms",
+                "transfer_p99_ms",
+                "index_lag_s",
+                "index_cpu_us",
+                "postgres_cpu_us",
+            ],
+            20_000.0,
+        ),
+        (
+            merchant,
+            rate / 20,
+            [
+                "hot_transfers_per_s",
+                "hot_p50_ms",
+                "hot_p99_ms",
+                "hot_index_lag_s",
+                "hot_index_cpu_us",
+                "hot_postgres_cpu_us",
+            ],
+            5_000.0,
+        ),
     ] {
         let reader = &processes[0].api;
         reader.get(payers[0].public(), "balance?wait_for=now").await?;
         harness.note(format_args!("{} callers pay from {} wallets", callers.max(1), payers.len()));
-        let (accounts, cpu) = (payers.into_iter().map(Account::from).collect(), || [processes[0].cpu_time(), server.cpu_time()]);
+        let (accounts, cpu) = (payers.into_iter().map(Account::from).collect(), || {
+            [processes[0].cpu_time(), server.cpu_time()]
+        });
         let (began, cpu_before) = (Instant::now(), cpu());
-        let mut done = race(&doors[0], accounts, &payees, callers.max(1), Duration::from_secs(seconds)).await?;
+        let mut done =
+            race(&doors[0], accounts, &payees, callers.max(1), Duration::from_secs(seconds)).await?;
         harness.report.at_least(per_s, done.len() as f64 / began.elapsed().as_secs_f64(), aim);
-        let behind_us = i128::from(client.present().await?.latest().1) - number(&reader.status().await?["complete_until_us"]);
+        let behind_us = i128::from(client.present().await?.latest().1)
+            - number(&reader.status().await?["complete_until_us"]);
         harness.report.figure(lag, behind_us as f64 / 1e6);
-        for (name, (after, before)) in [index_cpu, postgres_cpu].into_iter().zip(cpu().into_iter().zip(cpu_before)) {
+        for (name, (after, before)) in
+            [index_cpu, postgres_cpu].into_iter().zip(cpu().into_iter().zip(cpu_before))
+        {
             harness.report.figure(name, after.saturating_sub(before).as_micros() as f64 / done.len() as f64);
         }
         done.sort_unstable();
@@ -160,6 +205,19 @@ async fn play(harness: &mut Harness) -> Result<()> {
         }
         told.extend(done.iter().map(|it| it.1));
     }
+
+    let (from, began) = (Account::from(hoarder.clone()), Instant::now());
+    let list = Vec::from_iter(payees.iter().map(|it| (*it, amount(1))));
+    told.extend(doors[0].payout(&from, &list, "payout").await?);
+    harness.report.figure("payout_payees", list.len() as f64);
+    harness.report.figure("payout_s", began.elapsed().as_secs_f64());
+    let dust = SMALL_COINS_PER_RATE * rate;
+    told.extend(mint(harness, &client, std::iter::repeat_n((&hoarder, 1), dust)).await?);
+    processes[0].api.get(hoarder.public(), "balance?wait_for=now").await?;
+    let began = Instant::now();
+    told.push(doors[0].transfer(&from, payees[0], amount(dust as u64), "all").await?);
+    harness.report.figure("small_coins", dust as f64);
+    harness.report.figure("small_coins_s", began.elapsed().as_secs_f64());
     judge(harness, &client, &world, &owners, told).await
 }
 
@@ -202,7 +260,11 @@ async fn inject_faults(
             process.start()?;
         }
         harness.wait_until_ready(&[node]).await?;
-        let name = if let DatabaseFromBackup | DatabaseLostWithIndex = fault { "wait_after_loss_s" } else { "wait_after_kill_s" };
+        let name = if let DatabaseFromBackup | DatabaseLostWithIndex = fault {
+            "wait_after_loss_s"
+        } else {
+            "wait_after_kill_s"
+        };
         harness.report.worst(name, world.progress().await?);
     }
     Ok(())
@@ -216,7 +278,11 @@ fn amount(units: u64) -> Amount {
     Amount::new(units).expect("an amount is positive")
 }
 
-async fn mint(harness: &Harness, client: &Client, coins: impl Iterator<Item = (&SecretKey, u64)>) -> Result<Vec<PaymentId>> {
+async fn mint(
+    harness: &Harness,
+    client: &Client,
+    coins: impl Iterator<Item = (&SecretKey, u64)>,
+) -> Result<Vec<PaymentId>> {
     let outputs = Vec::from_iter(coins.map(|(key, units)| Output::new(key.public(), amount(units))));
     let mut ids = Vec::new();
     for outputs in outputs.chunks(PART_PAYEES) {
@@ -276,7 +342,11 @@ impl World {
                     world.wrong.lock().push(format!("key {key}: {error}"));
                 }
             };
-            if stall_ms > 0 { drop(stalled.spawn(call)) } else { call.await }
+            if stall_ms > 0 {
+                drop(stalled.spawn(call))
+            } else {
+                call.await
+            }
             sleep(Duration::from_millis(random.random_range(0..200))).await;
         }
         stalled.join_all().await;
@@ -285,7 +355,14 @@ impl World {
     /// Waits until keys that nobody has used yet are paid, and returns the seconds that this took.
     async fn progress(&self) -> Result<f64> {
         let (began, fresh) = (Instant::now(), self.calls.load(Relaxed) / 3 + OPEN_KEYS);
-        while self.told.lock().iter().filter(|(key, told)| **key >= fresh && !told.contains(&Vec::new())).count() < 100 {
+        while self
+            .told
+            .lock()
+            .iter()
+            .filter(|(key, told)| **key >= fresh && !told.contains(&Vec::new()))
+            .count()
+            < 100
+        {
             ensure!(began.elapsed() < PATIENCE, "transfers have stopped");
             sleep(Duration::from_millis(50)).await;
         }
@@ -295,7 +372,8 @@ impl World {
     /// Repeats every key that any caller may have used.
     async fn finish(&self) -> Result<()> {
         let keys = 0..self.calls.load(Relaxed) / 3 + OPEN_KEYS;
-        let calls = stream::iter(keys).map(|key| self.call(key, key as usize % self.doors.len(), Duration::ZERO));
+        let calls =
+            stream::iter(keys).map(|key| self.call(key, key as usize % self.doors.len(), Duration::ZERO));
         Ok(calls.buffer_unordered(200).try_collect().await?)
     }
 }
@@ -316,7 +394,8 @@ async fn race(
                 let (payer, began) = (rand::random_range(0..payers.len()), Instant::now());
                 let payee = payees[(payer + rand::random_range(1..payees.len())) % payees.len()];
                 let key = format!("{caller} {}", done.len());
-                let id = door.transfer(&payers[payer], payee, amount(rand::random_range(1..10_000)), key).await?;
+                let id =
+                    door.transfer(&payers[payer], payee, amount(rand::random_range(1..10_000)), key).await?;
                 done.push((began.elapsed(), id));
             }
             anyhow::Ok(done)
@@ -334,30 +413,39 @@ async fn judge(
     told: Vec<PaymentId>,
 ) -> Result<()> {
     let (present, mut ledger) = (client.present().await?, HashMap::new());
-    let mut feed = FeedReader::new(endpoints_of(&harness.cluster)?, FeedCursor::default(), OwnerFilter::default())?;
+    let mut feed =
+        FeedReader::new(endpoints_of(&harness.cluster)?, FeedCursor::default(), OwnerFilter::default())?;
     while !present.is_reached_by(feed.cursor()) {
         let payments = feed.next().await?.into_iter().map(|it| Payment::of_valid_bytes(it.signed));
         ledger.extend(payments.filter(|it| owners.contains(&it.output(0).owner)).map(|it| (it.id(), it)));
     }
+    let is_merge = |it: &&Payment| it.input_count() > 0 && it.outputs().all(|to| to.owner == it.input(0).owner);
+    let merges = Vec::from_iter(ledger.values().filter(is_merge).map(Payment::id));
     // The harness holds the archive against what the callers were told, too.
     let now = harness.now();
     let mut confirm = |id: &PaymentId| {
-        let payment = ledger.remove(id).with_context(|| format!("{id} is confirmed twice, or is not in the ledger"))?;
+        let payment =
+            ledger.remove(id).with_context(|| format!("{id} is confirmed twice, or is not in the ledger"))?;
         let (request, reply) = (RecordedRequest::submit(&payment, false), RecordedReply::Accepted);
         let exchange = RecordedExchange { asked: now, answered: now, endpoint: 0, request, reply };
         harness.recording_client.record.write(&RecordEntry::Exchange(exchange));
         anyhow::Ok(payment)
     };
-    told.iter().try_for_each(|id| confirm(id).map(drop))?;
-    let (keys, mut refunded, mut refused) = (std::mem::take(&mut *world.told.lock()), HashMap::new(), Vec::new());
+    told.iter().chain(&merges).try_for_each(|id| confirm(id).map(drop))?;
+    let (keys, mut refunded, mut refused) =
+        (std::mem::take(&mut *world.told.lock()), HashMap::new(), Vec::new());
     for (key, answers) in &keys {
         let (Job { payer, payees, sale }, mut paid) = (world.job(*key), Vec::new());
-        let (payer, reference) = (world.payers[payer].public(), sale.map(refund_reference).unwrap_or_default());
+        let (payer, reference) =
+            (world.payers[payer].public(), sale.map(refund_reference).unwrap_or_default());
         for id in answers.iter().max().into_iter().flatten() {
             let payment = confirm(id)?;
-            let is_right = payment.inputs().all(|it| it.owner == payer) && payment.reference() == reference.as_bytes();
+            let is_right =
+                payment.inputs().all(|it| it.owner == payer) && payment.reference() == reference.as_bytes();
             ensure!(is_right, "{id} has another payer or reference than key {key}");
-            paid.extend(payment.outputs().filter(|it| it.owner != payer).map(|it| (Address(it.owner), it.amount)));
+            paid.extend(
+                payment.outputs().filter(|it| it.owner != payer).map(|it| (Address(it.owner), it.amount)),
+            );
         }
         ensure!(paid == payees || (paid.is_empty() && sale.is_some()), "key {key} has paid {paid:?}");
         match paid.is_empty() {
@@ -371,8 +459,14 @@ async fn judge(
     ensure!(ledger.is_empty(), "some keys have paid twice, as by {:?}", ledger.keys().next());
     let torn = keys.iter().find(|it| it.1.len() > 1);
     ensure!(torn.is_none(), "callers were told different things: {torn:?}");
-    ensure!(refunded.iter().all(|(sale, sum)| sale.is_none() || *sum <= SALE), "refunds exceed a sale: {refunded:?}");
-    ensure!(refused.iter().all(|it| refunded.get(it) > Some(&(SALE - REFUND))), "a refund that fitted was refused");
+    ensure!(
+        refunded.iter().all(|(sale, sum)| sale.is_none() || *sum <= SALE),
+        "refunds exceed a sale: {refunded:?}"
+    );
+    ensure!(
+        refused.iter().all(|it| refunded.get(it) > Some(&(SALE - REFUND))),
+        "a refund that fitted was refused"
+    );
     let wrong = world.wrong.lock();
     ensure!(wrong.is_empty(), "{} calls have failed, such as {}", wrong.len(), wrong[0]);
     Ok(())
