@@ -151,8 +151,9 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let hoarder = new_keys(harness, 1).remove(0);
     told.extend(mint(harness, &client, [(&hoarder, wallets.len() as u64)].into_iter()).await?);
     let payees = Arc::<[Address]>::from_iter(wallets.iter().map(|it| Address(it.public())));
-    let owners =
-        HashSet::from_iter(world.payers.iter().chain(&wallets).chain(&merchant).chain([&hoarder]).map(SecretKey::public));
+    let owners = HashSet::from_iter(
+        world.payers.iter().chain(&wallets).chain(&merchant).chain([&hoarder]).map(SecretKey::public),
+    );
     for (payers, callers, [per_s, p50, p99, lag, index_cpu, postgres_cpu], aim) in [
         (
             wallets,
@@ -419,7 +420,8 @@ async fn judge(
         let payments = feed.next().await?.into_iter().map(|it| Payment::of_valid_bytes(it.signed));
         ledger.extend(payments.filter(|it| owners.contains(&it.output(0).owner)).map(|it| (it.id(), it)));
     }
-    let is_merge = |it: &&Payment| it.input_count() > 0 && it.outputs().all(|to| to.owner == it.input(0).owner);
+    let is_merge =
+        |it: &&Payment| it.input_count() > 0 && it.outputs().all(|to| to.owner == it.input(0).owner);
     let merges = Vec::from_iter(ledger.values().filter(is_merge).map(Payment::id));
     // The harness holds the archive against what the callers were told, too.
     let now = harness.now();

@@ -9,17 +9,22 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_asset_counts_as_another() {
-    let (cluster, shop_key, receiver) = (small_cluster().await, new_key(), Receiver::start(Behaviour::Accept).await.unwrap());
-    let (index, euro) = (index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK), cluster.register("EUR").await);
+    let (cluster, shop_key, receiver) =
+        (small_cluster().await, new_key(), Receiver::start(Behaviour::Accept).await.unwrap());
+    let (index, euro) =
+        (index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK), cluster.register("EUR").await);
     let (api, alice, shop) = (&index.api, &cluster.alice, shop_key.public());
     api.set_webhook(shop, &receiver.url, Receiver::SECRET).await.unwrap();
-    let [euros, founding] = [(alice, euro), (&shop_key, Asset::FOUNDING)]
-        .map(|(owner, asset)| cluster.sign(&Draft::mint(0, vec![to(owner, 100).of(asset), to(owner, 40).of(asset)])));
+    let [euros, founding] = [(alice, euro), (&shop_key, Asset::FOUNDING)].map(|(owner, asset)| {
+        cluster.sign(&Draft::mint(0, vec![to(owner, 100).of(asset), to(owner, 40).of(asset)]))
+    });
     cluster.accept_all(&[euros.clone(), founding.clone()]).await;
     let inputs = [euros, founding].map(|it| it.payment().spend(1)).into();
     let exchange = Draft::transfer(inputs, vec![to(&shop_key, 40).of(euro), to(alice, 40)]);
     let exchange = exchange.expiring(cluster.via(0).expiry().await.unwrap()).seal().unwrap();
-    cluster.accept_all(&[exchange.sign(&cluster.local.ledger().unwrap(), &[alice, &shop_key]).unwrap()]).await;
+    cluster
+        .accept_all(&[exchange.sign(&cluster.local.ledger().unwrap(), &[alice, &shop_key]).unwrap()])
+        .await;
 
     let in_euros = |mut transfer: Value| {
         transfer["asset"] = "EUR".into();
@@ -29,11 +34,13 @@ async fn no_asset_counts_as_another() {
     assert_eq!(finish(&cluster, api, alice, &order).await["error"]["code"], "insufficient_funds");
     let sale = finish(&cluster, api, alice, &in_euros(order.clone())).await["payments"][0].clone();
     assert_eq!(finish(&cluster, api, alice, &order).await["error"]["code"], "key_reused");
-    let refund = json!({ "from": Address(shop), "key": "back", "refund": { "payment": sale, "amount": "5" } });
+    let refund =
+        json!({ "from": Address(shop), "key": "back", "refund": { "payment": sale, "amount": "5" } });
     assert_eq!(finish(&cluster, api, &shop_key, &refund).await["error"]["code"], "no_such_sale");
     assert_eq!(finish(&cluster, api, &shop_key, &in_euros(refund)).await["state"], "paid");
 
-    let balances = json!([{ "balance": "100", "coins": 1 }, { "asset": "EUR", "balance": "105", "coins": 2 }]);
+    let balances =
+        json!([{ "balance": "100", "coins": 1 }, { "asset": "EUR", "balance": "105", "coins": 2 }]);
     assert_eq!(api.get(shop, "balances?wait_for=now").await.unwrap()["balances"], balances);
     for (asset, balance, payments) in [("", "100", 2), ("asset=EUR", "105", 3), ("asset=USD", "0", 0)] {
         assert_eq!(api.get(shop, &format!("balance?{asset}")).await.unwrap()["balance"], balance);
@@ -41,8 +48,12 @@ async fn no_asset_counts_as_another() {
         assert_eq!(assert_statement_adds_up(&index, shop, asset).await.len(), payments);
     }
     let page = api.get(shop, "payments?asset=EUR&order=oldest&limit=1").await.unwrap();
-    assert_eq!([&page["payments"][0]["is_exchange"], &page["payments"][0]["asset"]], [&json!(true), &json!("EUR")]);
-    let other_asset = format!("payments?order=oldest&limit=1&cursor={}", page["next_cursor"].as_str().unwrap());
+    assert_eq!(
+        [&page["payments"][0]["is_exchange"], &page["payments"][0]["asset"]],
+        [&json!(true), &json!("EUR")]
+    );
+    let other_asset =
+        format!("payments?order=oldest&limit=1&cursor={}", page["next_cursor"].as_str().unwrap());
     assert_eq!(refusal(api, shop, &other_asset).await, "400 bad_request cursor");
     assert_eq!(refusal(api, shop, "balance?asset=eur").await, "400 bad_request asset");
 
@@ -54,7 +65,12 @@ async fn no_asset_counts_as_another() {
         });
         Some(std::collections::BTreeSet::from_iter(all)).filter(|it| it.len() >= 5)
     };
-    let expected =
-        ["asset.received 40 EUR", "asset.received 70 EUR", "asset.sent 5 EUR", "payment.received 140 -", "payment.sent 40 -"];
+    let expected = [
+        "asset.received 40 EUR",
+        "asset.received 70 EUR",
+        "asset.sent 5 EUR",
+        "payment.received 140 -",
+        "payment.sent 40 -",
+    ];
     assert_eq!(Vec::from_iter(eventually("the webhooks", told).await), expected);
 }

@@ -184,7 +184,11 @@ impl Transaction<'_> {
         if let Self::Sqlite(_) = self {
             return self.run_each(sql, parameters).await;
         }
-        self.run_on(&format!("SELECT found.* FROM {{given}}, LATERAL ({}) AS found", sql.replace('$', "c")), parameters).await
+        self.run_on(
+            &format!("SELECT found.* FROM {{given}}, LATERAL ({}) AS found", sql.replace('$', "c")),
+            parameters,
+        )
+        .await
     }
 
     /// Adds rows, which must be new. `table` may name its columns.

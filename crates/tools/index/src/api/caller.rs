@@ -123,7 +123,9 @@ impl Caller {
             };
             match access.map(|it| (it.may_pay, it.is_for_every_owner)) {
                 Some((Some(false), _)) => return Err(Denied::ScopeMissing(Scope::Pay).into()),
-                Some((None, _)) => return Err(unavailable("cluster_unavailable", "transfers need upgraded nodes")),
+                Some((None, _)) => {
+                    return Err(unavailable("cluster_unavailable", "transfers need upgraded nodes"));
+                }
                 Some((_, true)) => return Ok(vec![access; owners.len()]),
                 _ => judged.insert(owner, access),
             };

@@ -58,6 +58,10 @@ impl Pool {
         }
     }
 
+    pub fn free_coins(&self) -> usize {
+        self.free.len()
+    }
+
     /// Whether so many transfers of this sum could use no further coins.
     pub fn is_enough(&self, transfers: usize, sum: u128) -> bool {
         self.free.len() >= MOST_COINS || (self.free.len() >= transfers && self.sum >= sum)

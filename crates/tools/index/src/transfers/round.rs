@@ -15,6 +15,8 @@ const KEYS_LAST_US: u64 = 30 * 86_400 * 1_000_000;
 /// Most owners have few coins. For each transfer, two more are read.
 const FIRST_COINS: u32 = 8;
 const COINS_AT_ONCE: u32 = MOST_COINS as u32 / 8;
+/// Once a batch has so many free coins, its other accounts get only their first ones.
+const BATCH_COINS: usize = 4 * MOST_COINS;
 /// An owner's open bodies may have so many bytes, and then it waits.
 const MOST_OPEN_BYTES: usize = 32 << 20;
 
@@ -158,7 +160,7 @@ async fn fill_pools(
         Vec::from_iter(counts.iter().copied().filter(|(it, count)| first_page(it).len() == *count as usize));
     let smallest = snapshot.coins_of(&with_more, false).await?;
     let totals = snapshot.totals_of(&Vec::from_iter(with_more.iter().map(|it| it.0))).await?;
-    let mut pools = Vec::new();
+    let (mut pools, mut coins) = (Vec::new(), 0);
     for (account, wants) in wants {
         let balance = totals.get(account).map_or_else(|| pool::sum(first_page(account)), |it| it.balance);
         for want in wants.extract_if(.., |it| u128::from(it.amount.get() + it.order.later.0) > balance) {
@@ -169,12 +171,13 @@ async fn fill_pools(
         let mut last = first_page(account).last().copied().filter(|_| smallest.contains_key(account));
         let sum = wants.iter().map(|it| u128::from(it.amount.get())).sum();
         snapshot.account = *account;
-        while last.is_some() && !pool.is_enough(wants.len(), sum) {
+        while last.is_some() && coins < BATCH_COINS && !pool.is_enough(wants.len(), sum) {
             let page = snapshot.coins(last, COINS_AT_ONCE).await?;
             pool.add(&page);
             last = page.get(COINS_AT_ONCE as usize - 1).copied();
         }
         smallest.get(account).into_iter().for_each(|it| pool.add(it));
+        coins += pool.free_coins();
         pools.push(pool);
     }
     Ok(pools)

@@ -82,7 +82,8 @@ async fn a_transfer_that_was_lost_or_stalled_pays_once_whoever_sends_it_again() 
     let disaster = Disaster::strike_after(async |old| {
         let index = index_on(old, 0, &[disk.location()], &[]);
         for key in ["lost", "stalled"] {
-            old_bodies.extend(bodies_in(&result_of(&index.api, &transfer(&old.alice, key, &[(payee, 3)])).await));
+            old_bodies
+                .extend(bodies_in(&result_of(&index.api, &transfer(&old.alice, key, &[(payee, 3)])).await));
         }
         submit(old, &old.alice, &old_bodies[0]).await;
     })
