@@ -14,7 +14,7 @@ use tollgate_topology::timeouts::CLAIM_LIMIT;
 use super::super::resolver::{merge, output};
 use super::super::script::AttackScript;
 use super::super::team_leaders::use_teams;
-use super::{ClaimAges, now, run_with};
+use super::{ClaimAges, claims, now, run_with};
 use crate::mix::Mix;
 use crate::network::NetworkConditions;
 
@@ -154,16 +154,22 @@ fn servers(script: &AttackScript, leaders: bool) -> Vec<usize> {
 
 /// No shard is without a majority for long, so nobody may be told that one is.
 fn run(hop_ms: u64, payments: usize, play: impl FnOnce(&mut AttackScript, &mut Load)) {
+    run_seed(0, hop_ms, payments, |script, load| {
+        play(script, load);
+        assert_eq!(script.world.clients.told_no_majority, 0);
+    });
+}
+
+fn run_seed(seed: u64, hop_ms: u64, payments: usize, play: impl FnOnce(&mut AttackScript, &mut Load)) {
     let tune = |mix: &mut Mix| {
         use_teams(mix);
         (mix.founders, mix.replication, mix.settings.horizon_grace_s) = (9, 3, u32::MAX);
         (mix.poll_lag, mix.log_delay) = (Duration::from_millis(3), Duration::from_millis(2));
         mix.conditions = NetworkConditions::in_order(Duration::from_millis(hop_ms));
     };
-    run_with(0, tune, |script| {
+    run_with(seed, tune, |script| {
         let mut load = Load::new(script, payments);
         play(script, &mut load);
-        assert_eq!(script.world.clients.told_no_majority, 0);
     });
 }
 
@@ -243,4 +249,35 @@ fn a_team_at_a_quarter_of_the_speed_does_not_hold_up_the_others_payments() {
         let seconds = load.offer(script, 80, 3);
         assert!(load.goodput(seconds.clone()) >= 45 && load.wait_ms(seconds, 50) <= 100);
     });
+}
+
+/// The machines are ten times as slow, to keep the runs short. The checkers judge every answer, and `offer` the claims' ages.
+#[test]
+fn random_crashes_and_slow_machines_amid_an_overload_leave_nothing_behind() {
+    for seed in 0..8 {
+        run_seed(seed, 1, 5 * CAPACITY, |script, load| {
+            let slow_down = |script: &mut AttackScript, server: usize, factor: u32| {
+                script.world.servers[server].request_time = Some(factor * REQUEST_TIME)
+            };
+            (0..9).for_each(|server| slow_down(script, server, 10));
+            for _ in 0..5 {
+                let (server, percent) = (script.world.rng.number(0..=8), script.world.rng.number(10..=30));
+                match script.world.rng.number(0..=2) {
+                    0 => script.world.crash(server),
+                    1 => slow_down(script, server, 30),
+                    _ => script.world.delay_syncs(server, Duration::from_millis(200)),
+                }
+                load.offer(script, percent, 2);
+                slow_down(script, server, 10);
+                script.world.delay_syncs(server, Duration::ZERO);
+                script.world.start(server);
+                load.offer(script, percent, 1);
+            }
+            load.offer(script, 3, 5);
+            let after = load.offer(script, 3, 1);
+            assert!(load.seconds[after.start].refused == 0 && load.wait_ms(after, 99) <= 1000, "seed {seed}");
+            load.offer(script, 0, 4);
+            assert!(script.world.clients.calls.is_empty() && claims(script).is_empty(), "seed {seed}");
+        });
+    }
 }
