@@ -117,6 +117,8 @@ pub struct UsualWrite {
     /// Since the last tick: all replies, and how many of them came from busy leaders.
     replies: Replies,
     from_busy: usize,
+    /// Until then the cluster counts as loaded, since some leader has been busy.
+    loaded_until: Duration,
 }
 
 impl UsualWrite {
@@ -200,7 +202,7 @@ impl Credit {
         self.window.take_if(|it| now >= it.until && self.periods.slow < SLOW_PERIODS);
         if self.replies.count > 0 {
             self.sample(now, usual);
-        } else if self.was_leader_busy && silence >= STANDING_DELAY {
+        } else if (self.was_leader_busy || now < usual.loaded_until) && silence >= STANDING_DELAY {
             // Its turns have grown long, or another node is taking over. Either would be swamped by all that came meanwhile.
             self.window.get_or_insert(Window::new(now, FIRST_SPAN, open as f32, Cause::Pressure)).until =
                 now + LIMIT_LINGERS;
@@ -224,7 +226,9 @@ impl Credit {
             (std::mem::take(&mut self.replies), std::mem::take(&mut self.is_leader_busy));
         self.was_leader_busy = is_busy;
         usual.replies.add(replies);
-        usual.from_busy += if is_busy { replies.count } else { 0 };
+        if is_busy {
+            (usual.from_busy, usual.loaded_until) = (usual.from_busy + replies.count, now + LIMIT_LINGERS);
+        }
 
         let gap = self.sampled_at.replace(now).map_or(RATE_MEMORY, |at| now - at).min(LONGEST_GAP);
         let memory = self.window.as_ref().map_or(PERIOD, |it| it.span).max(RATE_MEMORY);
