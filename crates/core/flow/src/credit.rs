@@ -320,7 +320,7 @@ impl Window {
         self.wanted_at.take_if(|at| now >= *at + LIMIT_LINGERS);
         let is_pressed = self.cause == Cause::Pressure;
         // With spare calls that grow as the root of the others, a validator that has few gains on one that has many.
-        let calls = self.calls + if is_pressed { self.calls.sqrt() + 2.0 } else { spare as f32 };
+        let calls = self.calls + if is_pressed { self.calls.sqrt() + 1.0 } else { spare as f32 };
         let is_patient = !is_pressed || self.full_for < PATIENCE;
         let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
         let limit =
