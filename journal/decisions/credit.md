@@ -1,7 +1,7 @@
 # Credit from busy leaders
 
 - **Decision:** A leader says in its replies whether its lane is busy. If it is and its writes are late, each validator keeps only about 100 ms of that shard's work open. The rest waits in lines, or in the fair queue if most shards are full.
-- **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 260 ms at the median and 550 ms at p99, so the aim of 300 ms is missed.
+- **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 225 ms at the median and 550 ms at p99, in the simulator, so the aim of 300 ms is missed.
 - **Key figure:** In the simulator, three teams that were offered twice their capacity accepted 97% of it. Before, they fell to nothing at 120%, or at 90% once a leader was killed.
 - **What lost:** Judging by the leader's word alone, judging by delay alone, one window for the whole node, and credit that the leader counts out.
 
@@ -40,6 +40,22 @@ With the delay in the rule, a threshold of 50% did as well as one of 65%.
 
 Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a second for 10 s, once each. They accepted 482 a second before, 13,000 with the leader's word alone, and 61,000 with both. The runs were twenty minutes apart, so only the size of the difference counts.
 
+On 63 machines at 500,000 a second, one run of 52790ed1 accepted all, with a p50 of 83 ms and a p99 of 279. It had many other changes since the collapse.
+
+### Later changes, each by itself
+
+- A least credit of one call, in place of two, cut the median of the overload from 265 to 225 ms, at 99% of capacity.
+- On real machines the slowest payments spent 100 ms in line, so we suspected that the span shrinks too far in a stall. We stalled leaders at random, to a third of their speed, at 70% load. Every gentler rule was worse.
+
+| least span; doubled in; queueing; first span; halved in (ms) | p99 amid stalls | p50 in an overload |
+| --- | --- | --- |
+| **half a late write; 400; 50; 200; 200** | **376** | **225** |
+| a whole one; 400; 50; 200; 200 | 406 | 390 |
+| a whole one; 150; 50; 200; 200 | 442 | 410 |
+| a whole one; 150; 80; 300; 400 | 472 | 480 |
+| a whole one; 100; 50; 400; 600 | 424 | 380 |
+| no write ever counts as queued | 582 | it collapses |
+
 ## The options
 
 - **The leader's word alone,** as in TCP's explicit congestion notice: the span shrinks while the leader is saturated. It needs a high threshold, or it holds distant zones at that share. But a lane on a two-core machine is full at about 60%, since the network needs the same cores.
@@ -57,6 +73,7 @@ Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a
 
 - A payment waits in the line of each full shard in turn, which makes the p99 of an overload. Wide payments wait longest.
 - A full cluster loses the gain of quiet Claims, which in the simulator is about a tenth. So it has two stable rates.
+- Aborts need no credit, and [can swamp a starved leader](../open-bugs/aborts-swamp-a-starved-leader.md).
 - A bottleneck that makes no leader busy, such as a narrow link, still gets 600 ms of work.
 - A refusal tells the client its reason and a fixed delay, but its cause is only in the metrics.
 
@@ -68,7 +85,7 @@ Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a
 - **The usual write** is the mean over all shards. It falls freely, and rises by at most 10 ms a tick, and only if under a quarter of the replies come from busy leaders.
   Writes have **queued** if their mean exceeds by 50 ms both five quarters of that and what the node's own disk and witnesses would need.
 - **The span** begins at 200 ms for a busy leader, and at 600 ms after three slow periods of 200 ms. It about halves in 200 ms while writes queue, and about doubles in 400 ms otherwise, up to 600 ms.
-- **The limit** is the rate of replies times the span, plus its root and 2 for a busy leader, or plus 2 to 32 for a slow shard. It does not fall while writes are quick. A gap in the replies counts as 200 ms at most, since slow disks answer in bursts.
+- **The limit** is the rate of replies times the span, plus its root and 1 for a busy leader, or plus 2 to 32 for a slow shard. It does not fall while writes are quick. A gap in the replies counts as 200 ms at most, since slow disks answer in bursts.
   If the limit is used up by payments that never reach the shard, it grows by half at each tick. It ends a second after it was last used up or needed.
 - **A line** is short once its limit has been used up for 1.2 s longer than it has not. Each client may always have four payments in it.
 - **A blind copy** is one that only a timer calls for. A shard gets 32 a second, and four more for each reply to a call that was copied. Parked calls do not count. A status query goes to a shard's members after 1 s, and not 200 ms, while its leader is busy and answering.

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use tollgate_known_bug::known_bug;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_lane::Phase;
 use tollgate_payment::{ClientRequest, Draft, Input, Payment};
 use tollgate_topology::ClientId;
@@ -45,7 +45,6 @@ struct Load {
     seconds: Vec<Second>,
     claims: ClaimAges,
     made: usize,
-    has_stalls: bool,
 }
 
 impl Load {
@@ -62,7 +61,7 @@ impl Load {
         coins.shuffle(&mut StdRng::seed_from_u64(script.world.rng.bits()));
         script.world.servers.iter_mut().for_each(|it| it.request_time = Some(REQUEST_TIME));
         let (queues, open, seconds, claims) = Default::default();
-        Self { coins, queues, open, seconds, claims, made: 0, has_stalls: false }
+        Self { coins, queues, open, seconds, claims, made: 0 }
     }
 
     /// Offers so many percent of the capacity, and returns the numbers of those seconds.
@@ -80,9 +79,6 @@ impl Load {
                     let server = followers[self.made % followers.len()];
                     self.queues.entry(server).or_default().push_back((now(script), payment));
                 }
-                if self.has_stalls && step % 25 == 0 {
-                    stall_leaders(script, self.made);
-                }
                 self.admit(script);
                 script.wait(STEP);
                 self.open.retain(|&(call, since, second)| {
@@ -95,7 +91,10 @@ impl Load {
             }
             self.seconds.last_mut().expect("it was added").accepted =
                 script.world.clients.acked.len() - acked;
-            assert!(self.claims.update(script).all(|(_, since)| now(script) < since + CLAIM_LIMIT), "a claim outlasted its limit");
+            assert!(
+                self.claims.update(script).all(|(_, since)| now(script) < since + CLAIM_LIMIT),
+                "a claim outlasted its limit"
+            );
         }
         for at in first..first + seconds {
             let ([p50, p99], goodput) =
@@ -145,16 +144,6 @@ impl Load {
         let mut waits = Vec::from_iter(self.seconds[seconds].iter().flat_map(|it| &it.waits_ms));
         waits.sort_unstable();
         waits.get(waits.len() * percentile / 100).map_or(u128::MAX, |it| **it)
-    }
-}
-
-/// Decides which leaders are slow for the next 50 ms. It draws from its own generator, so that the stalls do not depend on the code.
-fn stall_leaders(script: &mut AttackScript, seed: usize) {
-    let mut random = StdRng::seed_from_u64(seed as u64);
-    for leader in servers(script, true) {
-        let time = &mut script.world.servers[leader].request_time;
-        let stalls = random.random_bool(if *time == Some(REQUEST_TIME) { 0.05 } else { 0.5 });
-        *time = Some(if stalls { 3 * REQUEST_TIME } else { REQUEST_TIME });
     }
 }
 
@@ -276,7 +265,8 @@ fn play_random_faults(seed: u64, slower: u32) {
         };
         (0..9).for_each(|server| slow_down(script, server, 1));
         for _ in 0..5 {
-            let (server, percent) = (script.world.rng.number(0..=8), scaled(script.world.rng.number(10..=30)));
+            let (server, percent) =
+                (script.world.rng.number(0..=8), scaled(script.world.rng.number(10..=30)));
             match script.world.rng.number(0..=2) {
                 0 => script.world.crash(server),
                 1 => slow_down(script, server, 3),
@@ -307,16 +297,5 @@ fn random_crashes_and_slow_machines_amid_an_overload_leave_nothing_behind() {
 fn claims_end_amid_an_overload_of_very_slow_machines() {
     known_bug("aborts-swamp-a-starved-leader", "outlasted its limit", || {
         (0..400).into_par_iter().panic_fuse().for_each(|seed| play_random_faults(seed, 10))
-    });
-}
-
-/// As on a shared host, each leader now and then runs at a third of its speed, for 100 ms on average.
-#[test]
-fn brief_stalls_cause_no_refusal() {
-    run(1, 8 * CAPACITY, |script, load| {
-        load.has_stalls = true;
-        let seconds = load.offer(script, 70, 10);
-        println!("ALL {:?}", [50, 90, 99].map(|it| load.wait_ms(seconds.clone(), it)));
-        assert!(load.seconds.iter().all(|it| it.refused == 0));
     });
 }
