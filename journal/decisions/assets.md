@@ -2,7 +2,7 @@
 
 - **Decision:** an asset is its code of 8 bytes. Version 2 of a payment lists the assets after the reference, a coin's tag covers its asset, and registering an asset is a rotation.
 - **Status:** stands.
-- **Key figure:** a coin stays at 24 bytes, and every stored coin keeps its tag.
+- **Key figure:** a coin stays at 24 bytes, and `retail` in the founding asset costs the lanes 0 to 0.4% more.
 - **What lost:** numbered assets, assets inside the records, mixing the asset into the owner, and a registry of its own.
 
 ## The problem
@@ -41,5 +41,18 @@ That also stops old readers which only store the bytes. We prefer the refusal.
 ## How it is checked
 
 - `tollgate-sim --assets` registers three assets during the storm. It catches the planted bugs `tag-without-asset` and `split-forgets-assets`.
+  Its checker first forbade any `not_issuer` for a registered asset. Seed 271 showed that to be wrong: a machine that is reverted with its memory gives that retry until it is deposed. The mint must now be decided in the end.
 - The scenario `assets` does the same on real processes, amid a kill, splits, the death of every node and a restore. Its traders keep their own record, and it is compared with the audit, with each coin's status and with DuckDB.
-- `released::assets` raises a stored cluster of format 26, and registers an asset in it.
+- `released::assets` raises a stored cluster of format 26, and registers an asset in it. `rolling-upgrade` does so under load, and was run from deabbc1e.
+
+## What it costs
+
+286eac44 was compared with itself plus the changes to `protocol` and `core`. The machine was crowded and had no counters, so the two builds ran [at once on one core](lane-cost.md#how-we-measured), on three cores.
+
+| for a payment of the founding asset | before | after |
+| --- | --- | --- |
+| `lane_cost`, µs | 16.55, 16.77, 16.88 | 16.55, 16.81, 16.95 |
+| decoding two inputs and two outputs, ns | 434, 441, 452 | 475, 464, 476 |
+
+Together that is 0.3 to 0.6% of those two, and less of a whole node, which was not measured.
+A payment of a registered asset is 16 bytes longer, and 8 more for each input and output. An export's row grows from 77 bytes to 81, plus the code.

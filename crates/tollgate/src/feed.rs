@@ -179,16 +179,15 @@ fn describe(accepted: &Accepted, as_json: bool) -> Result<String> {
         let outputs = payment.outputs().map(|it| format!("{} to {}", it.money(), Address(it.owner)));
         return Ok(format!("{time}  {id}  {kind:8}  {}", Vec::from_iter(outputs).join(", ")));
     }
-    // Amounts are strings, as in the HTTP API, since many JSON readers round large numbers.
-    let inputs = payment
-        .inputs()
-        .map(|it| json!({"coin": it.coin, "owner": it.owner, "amount": it.amount.to_string()}));
-    let outputs = payment.outputs().map(|it| json!({"owner": it.owner, "amount": it.amount.to_string()}));
-    let line = json!({
+    // Amounts are strings, as in the HTTP API, since many JSON readers round large numbers. The founding asset is left out.
+    let mut line = json!({
         "id": id, "serial": serial, "timestamp": timestamp, "kind": kind,
-        "inputs": Vec::from_iter(inputs), "outputs": Vec::from_iter(outputs),
+        "inputs": Vec::from_iter(payment.inputs()), "outputs": Vec::from_iter(payment.outputs()),
         "reference": hex::encode(payment.reference()), "signed": hex::encode(signed.bytes()),
     });
+    if let Some(key) = payment.key() {
+        line["key"] = json!(key);
+    }
     Ok(line.to_string())
 }
 

@@ -50,6 +50,15 @@ impl Operator {
         self.ask_until_final(async |admin| admin.rotate(rotation).await).await.context("replacing the issuer")
     }
 
+    pub async fn register_own(
+        &self,
+        issuer: &tollgate_payment::Issuer,
+        asset: tollgate_payment::Asset,
+    ) -> Result<()> {
+        let register = async |admin: &Admin| admin.register_own(issuer, asset, 2).await;
+        self.ask_until_final(register).await.with_context(|| format!("registering {asset}"))
+    }
+
     pub async fn drain(&self, name: &str) -> Result<()> {
         self.ask_until_final(async |admin| admin.drain(name).await)
             .await

@@ -1,5 +1,5 @@
 //! Registers assets during the storm, by telling every shard of each as a node does. The workload mints an asset only once all
-//! have answered, so from then on no shard may refuse its issuer.
+//! have answered, so every such mint must be decided in the end.
 
 use std::time::Duration;
 

@@ -1,9 +1,11 @@
 //! A plan in words, for the operator who must approve it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use tollgate_archive::names;
 use tollgate_export::show_time;
+use tollgate_payment::Sums;
 
 use crate::owed::net_losses;
 use crate::{OldCluster, Plan};
@@ -36,8 +38,9 @@ impl fmt::Display for Plan {
         writeln!(f, "holes     in {} of {} shards", self.holes.len(), self.streams.len())?;
         if !self.undone.is_empty() {
             let owed = net_losses(&self.undone, &(&self.dropped | &self.lost_parents));
-            let losses = Vec::from_iter(owed.values().map(|it| it.amount + it.unsure).filter(|it| *it > 0));
-            let (amount, owners) = (losses.iter().sum::<u128>(), losses.len());
+            let losses = owed.iter().map(|(&key, it)| (key, it.amount + it.unsure)).filter(|it| it.1 > 0);
+            let amount = Sums::from_iter(losses.clone().map(|((asset, _), loss)| (asset, loss)));
+            let owners = BTreeSet::from_iter(losses.map(|((_, owner), _)| owner)).len();
             writeln!(
                 f,
                 "owed      at most {amount} to {owners} owners, which `tollgate restore owed` lists later"

@@ -207,3 +207,22 @@ fn a_registration_reaches_followers_checkpoints_and_new_shards() {
         assert_eq!([3, 1].map(|who| leader.call(commit(&mint_of("EUR", who, 1), 2))), [NOT_ISSUER, ACCEPTED]);
     }
 }
+
+#[test]
+fn the_founding_asset_alone_has_the_bytes_of_format_26() {
+    let mut leader = TestLeader::new();
+    leader.call(mint_by(0, 0));
+    let audit @ ShardAudit { range, coins, claims, unspent, digest, .. } = leader.shard.state().audit();
+    assert_eq!(
+        borsh::to_vec(&audit).unwrap(),
+        borsh::to_vec(&(range, coins, claims, unspent, 10u128, 0u128, digest)).unwrap()
+    );
+    let (issuer, since) = (Some(key(1).public()), Some(Timestamp(5)));
+    let tenure = Tenure { number: 3, issuer, redeemer: issuer, since, ..Tenure::default() };
+    assert_eq!(borsh::to_vec(&tenure).unwrap(), borsh::to_vec(&(3u32, issuer, since)).unwrap());
+    for tenure in
+        [tenure, Tenure { redeemer: None, ..tenure }, Tenure { asset: "EUR".parse().unwrap(), ..tenure }]
+    {
+        assert_eq!(borsh::from_slice::<Tenure>(&borsh::to_vec(&tenure).unwrap()).unwrap(), tenure);
+    }
+}

@@ -1,5 +1,5 @@
 //! Zone after zone takes a build with the next format, as the manual says, and the format is raised. The first attempt meets a
-//! crash, and is rolled back. After the raise, the earlier build must refuse to run. No payment may fail.
+//! crash, and is rolled back. After the raise, the earlier build must refuse to run, and an asset is registered. No payment may fail.
 
 use std::path::Path;
 use std::process::Command;
@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tollgate_local::LocalNode;
+use tollgate_payment::{Draft, Issuer};
 use tollgate_topology::ClusterFormat;
 
 use super::Scenario;
 use crate::harness::Harness;
+use crate::record::RecordedReply;
 
 pub const SCENARIO: Scenario = Scenario {
     changes_the_cluster: true,
@@ -44,6 +46,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     stop_zone(harness, 0).await?;
     assert_zone_refuses(harness, 0, &earlier).await?;
     start_zone(harness, 0, &later).await?;
+    exchange_an_asset(harness).await?;
     let tally = harness.stop_load().await?;
     harness.report.at_most("slowest_ms", tally.window().quantile_ms(1.0), 1000.0);
     harness.demand_no_failed_payments(&tally);
@@ -57,6 +60,21 @@ async fn raise_format(harness: &mut Harness) -> Result<()> {
     harness.report.figure("raise_s", harness.seconds_since(began));
     let after = harness.operator.status().await?.format;
     ensure!(after == ClusterFormat::at(before.in_use + 1), "the format is {after:?}: {said}");
+    Ok(())
+}
+
+async fn exchange_an_asset(harness: &mut Harness) -> Result<()> {
+    let (euro, issuer) = ("EUR".parse()?, Issuer::from(&harness.cluster.issuer()?));
+    harness.operator.register_own(&issuer, euro).await?;
+    let client = &harness.recording_client;
+    let (mint, minted) =
+        client.submit_signing_again(|| client.sign(&Draft::mint(0, vec![client.output(7).of(euro)]))).await;
+    let inputs = [client.mint(1, 5).await?[0], mint.payment().spend(0)];
+    let (_, exchanged) = client.submit_signing_again(|| client.take(inputs)).await;
+    ensure!(
+        [minted, exchanged] == [RecordedReply::Accepted; 2],
+        "the mint was {minted:?}, and the exchange {exchanged:?}"
+    );
     Ok(())
 }
 

@@ -2,11 +2,13 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_payment::{Address, Asset, Draft, Issuer, RejectReason};
+use tollgate_payment::{
+    Address, Asset, Draft, Issuer, MAX_INPUTS, MAX_REFERENCE_BYTES, MAX_SIGNED_BYTES, RejectReason,
+};
 
 use super::issuers::{key, run};
 use super::*;
-use crate::support::{EXPIRY, rejection, to};
+use crate::support::{EXPIRY, new_key, rejection, to};
 
 fn address(who: u8) -> Address {
     Address(key(who).public())
@@ -62,6 +64,13 @@ async fn an_asset_is_registered_imported_rotated_and_restored() {
     assert_says(import(euros, &as_issuer).unwrap(), "had minted 2 of them");
     assert_says(import("KEY,500", "").unwrap(), "had minted 1 of them");
     assert_says(run(&old, "audit", &[]).unwrap(), "minted    500 and 570 EUR");
+
+    let feed = run(&old, "feed --until now --json", &[]).unwrap();
+    assert_eq!(
+        (feed.matches(r#""amount""#).count(), feed.matches(r#""asset":"EUR""#).count()),
+        (3, 2),
+        "{feed}"
+    );
 
     let rotate = format!("rotate --asset EUR --issuer {}", address(4));
     assert_says(carry_out(&old, &rotate, &[&founder]).unwrap_err(), "not among the proposal's signers");
@@ -139,4 +148,27 @@ async fn a_reader_that_knows_only_version_1_is_stopped_before_a_later_one() {
         };
         assert_eq!(eventually("the feed's first payment", answer).await, expected);
     }
+}
+
+#[tokio::test]
+async fn the_largest_exchange_is_accepted_and_archived() {
+    let cluster = TestCluster::start_as(spec(3)).await;
+    let (euro, half) = (cluster.register("EUR").await, MAX_INPUTS as u64 / 2);
+    let owners = Vec::from_iter((0..2 * half).map(|_| new_key()));
+    let mint = |(nonce, owners): (u64, &[SecretKey])| {
+        let asset = [euro, Asset::FOUNDING][nonce as usize % 2];
+        cluster.sign(&Draft::mint(nonce, owners.iter().map(|it| to(it, 1 + nonce % 2).of(asset)).collect()))
+    };
+    let mints = Vec::from_iter((0..).zip(owners.chunks(64)).map(mint));
+    cluster.accept_all(&mints).await;
+    let inputs = Vec::from_iter(mints.iter().flat_map(|it| it.payment().coins()));
+    let outputs = inputs.iter().rev().map(|it| it.output()).collect();
+    let draft = Draft { reference: vec![7; MAX_REFERENCE_BYTES], ..Draft::transfer(inputs, outputs) };
+    let exchange =
+        draft.expiring(*EXPIRY).seal().unwrap().sign(&cluster.ledger, &Vec::from_iter(&owners)).unwrap();
+    assert_eq!(exchange.bytes().len() + 64, MAX_SIGNED_BYTES);
+    cluster.via(1).submit(&exchange).await.unwrap();
+    wait_until_archived(&cluster.local.archive_dirs()).await;
+    let books = format!("payments  33\nminted    {} and {half} EUR", 2 * half);
+    assert_says(run(&cluster, "audit --offline", &[]).unwrap(), &books);
 }
