@@ -66,6 +66,7 @@
 - [Fuzzing](fuzzing.md)
 - [SDKs for Go and TypeScript](go-and-typescript.md)
 - [Workloads for the hard cases](hard-workloads.md)
+- [Six nodes on one machine: haste, and what limits capacity](haste.md)
 - [A review of held answers, and a cure for the stall after one restart](held-answers-review.md)
 - [A review of the tests that held answers changed](held-answers-tests.md)
 - [Holding answers until every voter or the archive knows](held-answers.md)

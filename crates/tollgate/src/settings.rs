@@ -43,7 +43,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   witness.ledger, witness.epoch
                        run as a witness of this cluster, and not as a node; `tollgate init` sets them
   mesh.routing         direct, grid (through relays) or auto [default: auto]
-  mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
+  mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under, or six times as many on a large, quiet node [default: 3000]";
 
 #[derive(clap::Args, Serialize)]
 #[command(next_help_heading = "Settings (each overrides the key of the same name in node.toml)")]

@@ -21,6 +21,6 @@ pub use access::{ANYONE, Keyring, check_name, client_of, new_dated_token, new_to
 pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;
-pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker};
+pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker, StreamRun};
 pub use stream::AdmittedStream;
 pub use tollgate_flow::{Busyness, Closures};

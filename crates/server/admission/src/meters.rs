@@ -29,6 +29,8 @@ pub struct Meters {
     pub lane_wait_us: AtomicU32,
     /// Whether the node waits far longer for a processor than most of its peers.
     pub is_starved: AtomicBool,
+    /// Whether it has so much CPU to spare that nothing waits for a larger batch.
+    pub is_in_haste: AtomicBool,
     /// Whether it leads a team, whose other members can take its clients.
     pub has_followers: AtomicBool,
 }

@@ -10,8 +10,8 @@ use tollgate_api::Tag;
 use tollgate_directory::View;
 use tollgate_flow::Refusals;
 use tollgate_payment::{
-    Backend, ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment,
-    Verdict, Verifier,
+    ClientRequest, ClientResponse, Payment, PaymentId, Rejection, RetryReason, SignedPayment, Verdict,
+    Verifier,
 };
 use tollgate_topology::RangeMap;
 
@@ -26,7 +26,7 @@ pub trait LaneQueues: Send {
     fn index_of(&self, lane_key: u8) -> usize;
 
     /// Blocks while the lane is behind.
-    fn ask(&self, lane: usize, requests: Vec<CheckedBatch>);
+    fn ask(&self, lane: usize, batch: CheckedBatch);
 
     /// The lanes now have all that was [called for](Admission::call_for_batch).
     fn note_called_batch(&self);
@@ -40,31 +40,44 @@ pub struct SignatureChecker {
     pub lanes: Box<dyn LaneQueues>,
 }
 
-/// Requests of one stream, with their signatures checked.
+/// All that one lane gets of a batch, with its signatures checked. The payments still lie in their clients' messages.
 pub struct CheckedBatch {
-    pub stream: Arc<AdmittedStream>,
-    /// When the first of them reached the node.
-    pub arrived: Instant,
     /// When they left the admission queue.
     pub started: Instant,
+    /// Whose the requests are, in their order.
+    pub runs: Vec<StreamRun>,
     pub requests: Vec<CheckedRequest>,
 }
 
-pub struct CheckedRequest {
-    pub tag: Tag,
-    pub cost: u64,
-    pub client_request: ClientRequest<Payment>,
+/// Requests in a row that came from one stream.
+pub struct StreamRun {
+    pub stream: Arc<AdmittedStream>,
+    /// When the first of them reached the node.
+    pub arrived: Instant,
+    pub length: usize,
 }
 
-/// A [`StreamBatch`] on its way through the checks.
+pub struct CheckedRequest<P = Payment> {
+    pub tag: Tag,
+    pub cost: u64,
+    pub client_request: ClientRequest<P>,
+}
+
+/// A batch on its way through the checks. It is empty between batches, and kept for its memory.
+#[derive(Default)]
 struct Checking {
+    senders: Vec<Sender>,
+    /// Those that have passed so far, each with its place in `senders`.
+    requests: Vec<(usize, CheckedRequest<SignedPayment>)>,
+}
+
+struct Sender {
     stream: Arc<AdmittedStream>,
     arrived: Instant,
-    /// What to expect, if its stream is checked apart.
-    forged_share: Option<f32>,
-    passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
     refused: Vec<(Tag, ClientResponse)>,
     refused_cost: u64,
+    /// The signatures of its genuine payments, and of its forged ones.
+    signatures: [usize; 2],
 }
 
 impl SignatureChecker {
@@ -72,158 +85,152 @@ impl SignatureChecker {
     pub fn serve(&self, mut verifier: Verifier) {
         // These threads start new payments, so they get a lower priority than the lanes, which finish them.
         tollgate_process::yield_to_other_threads();
+        let mut batch = Checking::default();
         loop {
             self.screen.wait_for_credit();
-            let parts = self.admission.next_batch();
+            let mut parts = self.admission.next_batch();
             let started = Instant::now();
             let mut waits = self.admission.meters().queue.lock();
             parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
             drop(waits);
 
-            let spent = self.screen.spent.read();
-            let mut batch: Vec<Checking> =
-                parts.into_iter().map(|part| Checking::decode(part, started, &spent)).collect();
-            drop(spent);
-            batch.iter().for_each(|part| self.screen.hot_slots.note(part.payments().map(SignedPayment::id)));
-            batch.iter_mut().for_each(|part| spare_closed_shards(self, part));
-            // The others' payments go on before a suspect's are checked, and so never wait for those.
-            let mut suspects = Vec::from_iter(batch.extract_if(.., |part| part.forged_share.is_some()));
-            verify(&mut verifier, 0.0, &mut batch);
-            distribute(self, batch, started);
+            let mut check = |parts: Vec<StreamBatch>, forged_share| {
+                batch.decode(parts, started, &self.screen.spent.read());
+                self.screen.hot_slots.note(batch.payments().map(SignedPayment::id));
+                self.spare_closed_shards(&mut batch);
+                batch.drop_forgeries(&mut verifier, forged_share);
+                self.distribute(&mut batch, started);
+            };
+            // The others' payments go on before a suspect's are even read, and so never wait for those.
+            let forged_share = |part: &StreamBatch| part.stream.suspicion().forged_share();
+            let suspects = Vec::from_iter(parts.extract_if(.., |part| forged_share(part).is_some()));
+            check(parts, 0.0);
             if self.admission.finish_batch() {
                 self.lanes.note_called_batch();
             }
-            if !suspects.is_empty() {
-                for part in suspects.chunks_mut(1) {
-                    verify(&mut verifier, part[0].forged_share.unwrap_or_default(), part);
-                }
-                distribute(self, suspects, started);
+            for part in suspects {
+                let share = forged_share(&part).unwrap_or_default();
+                check(vec![part], share);
             }
         }
     }
-}
 
-/// Refuses the payments that need a closed shard.
-fn spare_closed_shards(checker: &SignatureChecker, part: &mut Checking) {
-    let closed = checker.screen.closed.read();
-    if closed.is_empty() {
-        return;
+    /// Refuses the payments that need a closed shard.
+    fn spare_closed_shards(&self, batch: &mut Checking) {
+        let closed = self.screen.closed.read();
+        if closed.is_empty() {
+            return;
+        }
+        let (view, mut refusals) = (self.view.borrow().clone(), Refusals::default());
+        batch.turn_away(|sender, request| {
+            let ClientRequest::Submit(payment) = request else { return None };
+            let (closures, client) =
+                (closed.get(&self.lane_for(&view.shards, payment.id()))?, sender.stream.party);
+            let closure =
+                closures.refusal(client, payment.id().expiry(), view.shards.prefixes_needed_by(request))?;
+            refusals.count(closure.cause, usize::from(closure.answer.reason == RetryReason::Overloaded));
+            Some(request.deferred(closure.answer))
+        });
+        *self.admission.meters().refusals.lock() += refusals;
     }
-    let (view, mut refusals) = (checker.view.borrow().clone(), Refusals::default());
-    let client = part.stream.party;
-    part.turn_away(|request| {
-        let ClientRequest::Submit(payment) = request else { return None };
-        let closures = closed.get(&lane_for(checker, &view.shards, payment.id()))?;
-        let closure =
-            closures.refusal(client, payment.id().expiry(), view.shards.prefixes_needed_by(request))?;
-        refusals.count(closure.cause, usize::from(closure.answer.reason == RetryReason::Overloaded));
-        Some(closure.answer)
-    });
-    *checker.admission.meters().refusals.lock() += refusals;
-}
 
-fn verify(verifier: &mut Verifier, forged_share: f32, parts: &mut [Checking]) {
-    let payments = parts.iter().flat_map(Checking::payments);
-    let mut results = verifier.verify_expecting(forged_share, payments).into_iter();
-    parts.iter_mut().for_each(|part| part.drop_forgeries(&mut results, verifier.backend()));
-}
+    /// All requests with the same home shard go to the same lane. So each lane builds batches for only some
+    /// shards, and a chain of payments stays in order. It is the lane that holds the shard's replica, so at the home's leader a
+    /// Commit changes no thread. A hot slot goes to the next lane, so that its work is spread over two.
+    fn lane_for(&self, shards: &RangeMap, home: PaymentId) -> usize {
+        if self.lanes.count() == 1 {
+            return 0;
+        }
+        let own = self.lanes.index_of(shards.route(home.prefix()).group.lane_key());
+        if self.screen.hot_slots.contains(home) { (own + 1) % self.lanes.count() } else { own }
+    }
 
-/// All requests with the same home shard go to the same lane. So each lane builds batches for only some
-/// shards, and a chain of payments stays in order. It is the lane that holds the shard's replica, so at the home's leader a
-/// Commit changes no thread. A hot slot goes to the next lane, so that its work is spread over two.
-fn lane_for(checker: &SignatureChecker, shards: &RangeMap, home: PaymentId) -> usize {
-    let own = checker.lanes.index_of(shards.route(home.prefix()).group.lane_key());
-    if checker.screen.hot_slots.contains(home) { (own + 1) % checker.lanes.count() } else { own }
-}
-
-fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant) {
-    let view = checker.view.borrow().clone();
-    let mut by_lane: Vec<Vec<CheckedBatch>> = (0..checker.lanes.count()).map(|_| Vec::new()).collect();
-    for Checking { stream, arrived, passed, refused, refused_cost, .. } in batch {
-        stream.answer(refused, refused_cost);
-        let expected = passed.len().div_ceil(by_lane.len());
-        for (tag, cost, client_request) in passed {
+    fn distribute(&self, Checking { senders, requests }: &mut Checking, started: Instant) {
+        let (view, lanes) = (self.view.borrow().clone(), self.lanes.count());
+        let empty = |_| CheckedBatch {
+            started,
+            runs: Vec::with_capacity(senders.len()),
+            requests: Vec::with_capacity(requests.len().div_ceil(lanes)),
+        };
+        let mut by_lane = Vec::from_iter((0..lanes).map(empty));
+        for (sender, CheckedRequest { tag, cost, client_request }) in requests.drain(..) {
             let (home, client_request) = match client_request {
                 ClientRequest::Submit(signed) => (signed.id(), ClientRequest::Submit(signed.into_payment())),
                 ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
                 ClientRequest::Coin(coin) => (coin.coin.payment, ClientRequest::Coin(coin)),
             };
-            let lane_batches = &mut by_lane[lane_for(checker, &view.shards, home)];
-            if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {
-                lane_batches.push(CheckedBatch {
-                    stream: stream.clone(),
-                    arrived,
-                    started,
-                    requests: Vec::with_capacity(expected),
-                });
+            let (batch, Sender { stream, arrived, .. }) =
+                (&mut by_lane[self.lane_for(&view.shards, home)], &senders[sender]);
+            match batch.runs.last_mut().filter(|run| Arc::ptr_eq(&run.stream, stream)) {
+                Some(run) => (run.length, run.arrived) = (run.length + 1, run.arrived.min(*arrived)),
+                None => batch.runs.push(StreamRun { stream: stream.clone(), arrived: *arrived, length: 1 }),
             }
-            lane_batches.last_mut().expect("it was just made").requests.push(CheckedRequest {
-                tag,
-                cost,
-                client_request,
-            });
+            batch.requests.push(CheckedRequest { tag, cost, client_request });
         }
+        senders.drain(..).for_each(|it| it.stream.answer(it.refused, it.refused_cost));
+        by_lane.into_iter().enumerate().for_each(|(lane, batch)| self.lanes.ask(lane, batch));
     }
-    by_lane.into_iter().enumerate().for_each(|(lane, lane_batches)| checker.lanes.ask(lane, lane_batches));
+}
+
+impl Sender {
+    fn refuse(&mut self, tag: Tag, cost: u64, response: ClientResponse) {
+        self.refused.push((tag, response));
+        self.refused_cost += cost;
+    }
 }
 
 impl Checking {
-    fn decode(
-        StreamBatch { stream, arrived, requests }: StreamBatch,
-        now: Instant,
-        spent: &SpentCoins,
-    ) -> Self {
-        let (forged_share, passed) = (stream.suspicion().forged_share(), Vec::with_capacity(requests.len()));
-        let mut part = Self { stream, arrived, forged_share, passed, refused: Vec::new(), refused_cost: 0 };
-        for (tag, client_request) in requests {
-            let cost = cost(&client_request);
-            match decode(client_request, now, spent) {
-                Ok(client_request) => part.passed.push((tag, cost, client_request)),
-                Err(rejection) => {
-                    part.refused.push((tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
-                    part.refused_cost += cost;
+    fn decode(&mut self, parts: Vec<StreamBatch>, now: Instant, spent: &SpentCoins) {
+        for StreamBatch { stream, arrived, requests } in parts {
+            let mut sender =
+                Sender { stream, arrived, refused: Vec::new(), refused_cost: 0, signatures: [0; 2] };
+            for (tag, client_request) in requests {
+                let cost = cost(&client_request);
+                match decode(client_request, now, spent) {
+                    Ok(client_request) => {
+                        self.requests.push((self.senders.len(), CheckedRequest { tag, cost, client_request }))
+                    }
+                    Err(rejection) => sender.refuse(tag, cost, rejected(rejection)),
                 }
             }
+            self.senders.push(sender);
         }
-        part
     }
 
-    fn turn_away(&mut self, mut refusal: impl FnMut(&ClientRequest<SignedPayment>) -> Option<Retry>) {
-        self.passed.retain(|(tag, cost, client_request)| {
-            let Some(retry) = refusal(client_request) else { return true };
-            self.refused.push((*tag, client_request.deferred(retry)));
-            self.refused_cost += cost;
-            false
+    fn turn_away(
+        &mut self,
+        mut refusal: impl FnMut(&mut Sender, &ClientRequest<SignedPayment>) -> Option<ClientResponse>,
+    ) {
+        self.requests.retain(|(sender, CheckedRequest { tag, cost, client_request })| {
+            let sender = &mut self.senders[*sender];
+            refusal(sender, client_request).map(|response| sender.refuse(*tag, *cost, response)).is_none()
         });
     }
 
     fn payments(&self) -> impl Iterator<Item = &SignedPayment> {
-        self.passed.iter().filter_map(|(_, _, client_request)| match client_request {
+        self.requests.iter().filter_map(|(_, request)| match &request.client_request {
             ClientRequest::Submit(payment) => Some(payment),
             ClientRequest::Status(_) | ClientRequest::Coin(_) => None,
         })
     }
 
-    fn drop_forgeries(
-        &mut self,
-        results: &mut impl Iterator<Item = Result<(), Rejection>>,
-        backend: Backend,
-    ) {
-        let (mut genuine, mut forged) = (0, 0);
-        self.passed.retain(|(tag, cost, client_request)| {
-            let ClientRequest::Submit(payment) = client_request else { return true };
-            let signatures = payment.signatures().len() + payment.proofs().len();
-            let Err(rejection) = results.next().expect("there is a result for each payment") else {
-                genuine += signatures;
-                return true;
-            };
-            forged += signatures;
-            self.refused.push((*tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
-            self.refused_cost += cost;
-            false
+    fn drop_forgeries(&mut self, verifier: &mut Verifier, forged_share: f32) {
+        let mut results = verifier.verify_expecting(forged_share, self.payments()).into_iter();
+        self.turn_away(|sender, request| {
+            let ClientRequest::Submit(payment) = request else { return None };
+            let rejection = results.next().expect("there is a result for each payment").err();
+            sender.signatures[usize::from(rejection.is_some())] +=
+                payment.signatures().len() + payment.proofs().len();
+            rejection.map(rejected)
         });
-        self.stream.judge(genuine, forged, backend);
+        for Sender { stream, signatures: [genuine, forged], .. } in &self.senders {
+            stream.judge(*genuine, *forged, verifier.backend());
+        }
     }
+}
+
+fn rejected(rejection: Rejection) -> ClientResponse {
+    ClientResponse::Submit(Verdict::Rejected(rejection))
 }
 
 fn decode(

@@ -235,6 +235,11 @@ impl Mesh {
         Some(started + self.hub.pacer.lock().next_entries(after.saturating_duration_since(started))?)
     }
 
+    /// Makes rounds several times shorter, unless the node keeps to the timetable.
+    pub fn set_haste(&self, is_in_haste: bool) {
+        self.hub.pacer.lock().is_in_haste = is_in_haste;
+    }
+
     /// When a follower that keeps to the timetable next writes to its leader.
     pub fn next_team_stop(&self, after: Instant) -> Option<Instant> {
         let is_follower = self.hub.pacer.lock().is_follower_on_beat();

@@ -28,6 +28,8 @@ const TURNS_PER_ROUND: u32 = 16;
 const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(8);
 /// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
 const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
+/// A node in haste divides all these costs by this.
+const HASTE: u32 = 6;
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
@@ -93,6 +95,7 @@ pub struct Pacer {
     longest_turn: Duration,
     has_entries: bool,
     has_committed: bool,
+    pub is_in_haste: bool,
     departures: Option<Departures>,
     seat: Seat,
     /// The packets written since the last round, which the next one pays for.
@@ -196,14 +199,22 @@ impl Pacer {
         } else if self.due().is_some_and(|due| due <= now) {
             self.take(taken, |_, _, _, wanted| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
-            let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
-            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
-            let for_entries =
-                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+            let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets) / self.haste();
+            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND / self.haste())
+                .min(LONGEST_ROUND_FOR_TURN);
+            let for_entries = if mem::take(&mut self.has_entries) {
+                ROUND_WITH_ENTRIES / self.haste()
+            } else {
+                Duration::ZERO
+            };
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
             self.paid =
                 (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
         }
+    }
+
+    fn haste(&self) -> u32 {
+        if self.is_in_haste { HASTE } else { 1 }
     }
 
     /// For the flusher.
@@ -237,7 +248,7 @@ impl Pacer {
             // A round that is paced by its turns or entries has packets to spare.
             None => {
                 let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
-                self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES)
+                self.packet_cost * packets <= (self.last_cost * self.haste()).min(ROUND_WITH_ENTRIES)
             }
         }
     }
@@ -336,6 +347,17 @@ mod tests {
             pacer.add(START, NodeId(1), Class::Request);
             assert!(pacer.finish(0, turn));
             pacer.take_prepared_round(START, &mut Vec::new());
+            assert_eq!(pacer.turn_due(0), START + cost);
+        }
+    }
+
+    #[test]
+    fn haste_shortens_a_round_with_entries() {
+        for (is_in_haste, cost) in [(false, ROUND_WITH_ENTRIES), (true, ROUND_WITH_ENTRIES / HASTE)] {
+            let mut pacer = Pacer { paid: START, is_in_haste, ..Pacer::new(3_000) };
+            (1..6).for_each(|it| pacer.add(START, NodeId(it), Class::Request));
+            pacer.note_entries();
+            flushed(&mut pacer, START);
             assert_eq!(pacer.turn_due(0), START + cost);
         }
     }

@@ -269,6 +269,9 @@ impl<'a> Parts<'a> {
         tokio::spawn(identity.clone().follow(config.certificates.clone(), credentials));
         tokio::spawn(upkeep::measure(lanes.clone(), MemoryLimit::of(config)));
         tokio::spawn(upkeep::sweep(self.admission.clone(), self.threads.cores, MemoryLimit::of(config)));
+        if self.threads.cores >= crate::haste::FEWEST_CORES {
+            tokio::spawn(crate::haste::keep_reviewing(mesh.clone(), self.meters.clone()));
+        }
         tokio::spawn(upkeep::count_traffic(self.meters.clone(), lanes.clone()));
     }
 

@@ -83,7 +83,8 @@ impl Endpoint {
 pub(crate) fn choose_cryptography() {
     use rustls::crypto::ring::{default_provider, kx_group};
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    let _already_installed = rustls::crypto::CryptoProvider { kx_groups, ..default_provider() }.install_default();
+    let _already_installed =
+        rustls::crypto::CryptoProvider { kx_groups, ..default_provider() }.install_default();
 }
 
 impl fmt::Display for Endpoint {

@@ -179,7 +179,8 @@ impl Admission {
         }
         let (now, queued) = (Instant::now(), state.queued);
         let batch = self.take_batch(&mut state, now);
-        state.gap_ends = state.gap_ends.max(now - self.began + BATCH_GAP);
+        let gap = if self.meters.is_in_haste.load(Relaxed) { Duration::ZERO } else { BATCH_GAP };
+        state.gap_ends = state.gap_ends.max(now - self.began + gap);
         state.called_for = state.called_for.min(queued).saturating_sub(queued - state.queued);
         state.batches_under_way += 1;
         let has_more = state.queued > 0;

@@ -155,9 +155,9 @@ impl LaneQueues for Lanes {
         usize::from(lane_key) % self.count()
     }
 
-    fn ask(&self, lane: usize, requests: Vec<CheckedBatch>) {
-        if !requests.is_empty() {
-            self.0[lane].post_requests(requests);
+    fn ask(&self, lane: usize, batch: CheckedBatch) {
+        if !batch.requests.is_empty() {
+            self.0[lane].post_requests(batch);
         }
     }
 

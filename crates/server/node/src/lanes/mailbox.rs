@@ -14,7 +14,7 @@ use super::{bell::Bell, input::LaneInput};
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
 /// node. It must exceed what a busy lane starts in one round, or the signature threads sit idle.
 const MAX_WAITING_REQUESTS: usize = 512;
-/// Replication gets no turn of its own if the round is due within this time, unless the node keeps to a timetable.
+/// Replication gets no turn of its own if the round is due within this time, unless the node keeps to a timetable or is in haste.
 const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
 /// A round waits for at most this long for the batch that is [read for it](super::reading). The leader's own stop is later still.
 const BATCH_GRACE: Duration = Duration::from_micros(1_500);
@@ -39,7 +39,7 @@ struct Mail {
     unhurried: Vec<LaneInput>,
     has_replication: bool,
     has_remainder: bool,
-    is_on_timetable: bool,
+    hurries_replication: bool,
     requests: usize,
     is_blocking_signatures: bool,
     /// The thread that waits for this lane to need a turn, and when the round is due if the lane has joined one.
@@ -70,7 +70,7 @@ impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let (now, round) = (Instant::now(), self.latest_start(round));
-        let near = if self.is_on_timetable { Duration::ZERO } else { ROUND_IS_NEAR };
+        let near = if self.hurries_replication { Duration::ZERO } else { ROUND_IS_NEAR };
         if (self.has_replication || self.has_remainder) && now + near < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
@@ -100,8 +100,8 @@ impl Mailbox {
         self.mail.lock().is_open
     }
 
-    pub fn set_on_timetable(&self, is_on_timetable: bool) {
-        self.mail.lock().is_on_timetable = is_on_timetable;
+    pub fn hurry_replication(&self, hurries_replication: bool) {
+        self.mail.lock().hurries_replication = hurries_replication;
     }
 
     /// Notes that the process has run for `time`. A clock would also count a pause of the whole process.
@@ -140,15 +140,15 @@ impl Mailbox {
     }
 
     /// Blocks while the lane is behind.
-    pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
+    pub fn post_requests(&self, batch: CheckedBatch) {
         let mut mail = self.mail.lock();
         while mail.requests >= MAX_WAITING_REQUESTS {
             mail.is_blocking_signatures = true;
             mail.take_bell().into_iter().for_each(Bell::ring);
             self.has_room.wait(&mut mail);
         }
-        mail.requests += requests.iter().map(|it| it.requests.len()).sum::<usize>();
-        mail.inputs.extend(requests.into_iter().map(LaneInput::Requests));
+        mail.requests += batch.requests.len();
+        mail.inputs.push(LaneInput::Requests(batch));
         unlock_and_ring(mail);
     }
 

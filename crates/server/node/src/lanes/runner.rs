@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use tollgate_admission::Closures;
-use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues};
+use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues, StreamRun};
 use tollgate_archiver as archive;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{
@@ -177,7 +177,7 @@ impl<'a> LaneRunner<'a> {
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
         self.turn(mailbox, turn, may_make_entries);
-        mailbox.set_on_timetable(stop.is_some());
+        mailbox.hurry_replication(stop.is_some() || self.shared.meters.is_in_haste.load(Relaxed));
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
@@ -247,17 +247,20 @@ impl<'a> LaneRunner<'a> {
         }
     }
 
-    fn ask(&mut self, now: Now, CheckedBatch { stream, arrived, started, requests, .. }: CheckedBatch) {
+    fn ask(&mut self, now: Now, CheckedBatch { started, runs, requests }: CheckedBatch) {
         let waited = (self.shared.started + now).saturating_duration_since(started);
         self.shared.meters.signatures.lock().record(waited, requests.len());
-        let arrived = arrived.saturating_duration_since(self.shared.started);
-        let dequeued = started.saturating_duration_since(self.shared.started);
-        let (number, party) = (stream.number, stream.party);
-        self.open_requests.expect(stream, &requests);
-        for CheckedRequest { tag, cost, client_request } in requests {
-            let key = self.open_requests.add(now, arrived, number, tag, cost);
-            self.lane.ask(now, key, party, client_request);
-            self.lane.note_admission(key, arrived..dequeued);
+        let (dequeued, mut requests) =
+            (started.saturating_duration_since(self.shared.started), requests.into_iter());
+        for StreamRun { stream, arrived, length } in runs {
+            let (number, party) = (stream.number, stream.party);
+            let arrived = arrived.saturating_duration_since(self.shared.started);
+            self.open_requests.expect(stream, &requests.as_slice()[..length]);
+            for CheckedRequest { tag, cost, client_request } in requests.by_ref().take(length) {
+                let key = self.open_requests.add(now, arrived, number, tag, cost);
+                self.lane.ask(now, key, party, client_request);
+                self.lane.note_admission(key, arrived..dequeued);
+            }
         }
     }
 

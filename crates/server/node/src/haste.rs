@@ -1,0 +1,64 @@
+//! Whether a node is in *haste*: it has cores to spare and little to send, so it spends CPU on shorter waits.
+//!
+//! Its rounds are then several times shorter, and it gathers no signatures for a batch. That about halves a payment's wait, for
+//! twice the CPU. See journal/decisions/haste.md.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use tollgate_admission::Meters;
+use tollgate_mesh::Mesh;
+
+/// A smaller machine pays for packets with the cores that its lane needs.
+pub const FEWEST_CORES: usize = 4;
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// Haste ends when the node sends its peers more than this, as each of six does at about 25,000 payments a second.
+const MOST_BYTES_PER_S: f64 = 8e6;
+/// It also ends when the node runs this late, since more turns and syncs would then only wait for the processors or the disk.
+const MOST_SLOWNESS: Duration = Duration::from_millis(3);
+/// It begins when both have stayed under this share of those, for so many reviews.
+const BEGINS_BELOW: f64 = 0.6;
+const CALM_REVIEWS: u32 = 4;
+
+#[derive(Default)]
+struct Haste {
+    calm_reviews: u32,
+}
+
+impl Haste {
+    fn review(&mut self, bytes_per_s: f64, slowness: Duration) -> bool {
+        let load = (bytes_per_s / MOST_BYTES_PER_S).max(slowness.div_duration_f64(MOST_SLOWNESS));
+        let limit = if self.calm_reviews == CALM_REVIEWS { 1.0 } else { BEGINS_BELOW };
+        self.calm_reviews = if load < limit { CALM_REVIEWS.min(self.calm_reviews + 1) } else { 0 };
+        self.calm_reviews == CALM_REVIEWS
+    }
+}
+
+pub async fn keep_reviewing(mesh: Arc<Mesh>, meters: Arc<Meters>) {
+    let mut haste = Haste::default();
+    loop {
+        let (began, before) = (Instant::now(), mesh.stats().bytes_sent);
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let bytes_per_s = (mesh.stats().bytes_sent - before) as f64 / began.elapsed().as_secs_f64();
+        let is_in_haste =
+            haste.review(bytes_per_s, Duration::from_micros(meters.slowness_us.load(Relaxed).into()));
+        meters.is_in_haste.store(is_in_haste, Relaxed);
+        mesh.set_haste(is_in_haste);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn haste_begins_after_a_calm_second_and_ends_at_the_first_sign_of_load() {
+        let mut haste = Haste::default();
+        let mut after = |reviews, megabytes: f64, slowness_ms| {
+            (0..reviews).fold(false, |_, _| haste.review(megabytes * 1e6, Duration::from_millis(slowness_ms)))
+        };
+        assert_eq!([after(3, 1.0, 1), after(1, 1.0, 1), after(9, 7.0, 2)], [false, true, true]);
+        assert_eq!([after(1, 9.0, 1), after(9, 7.0, 1), after(4, 1.0, 1)], [false, false, true]);
+        assert_eq!([after(1, 1.0, 4), after(9, 1.0, 2)], [false, false]);
+    }
+}
