@@ -21,7 +21,8 @@ use tokio::task::{coop, yield_now};
 use tokio_util::either::Either;
 
 const EVENTS_AT_ONCE: usize = 1024;
-/// A yield lasts until the thread has nothing else to do, or has polled 61 tasks. A message needs about three polls.
+/// A yield lasts until the thread has nothing else to do, or until the next of every 61 tasks that it polls. So the first may end at
+/// once, and each further one covers this many messages, of about three polls each.
 const SOCKETS_PER_YIELD: usize = 16;
 /// A buffer is cleared before it is read into, so this bounds that work.
 const MOST_READ_BYTES: usize = 16 << 10;
@@ -65,7 +66,7 @@ impl StreamReader {
     pub async fn read_once(&mut self) {
         self.sockets.is_pacing.store(true, Relaxed);
         let woken = wake_readers(&mut self.poller, &mut self.events, &self.sockets);
-        for _ in 0..woken.div_ceil(SOCKETS_PER_YIELD) {
+        for _ in 0..usize::from(woken > 0) + woken.div_ceil(SOCKETS_PER_YIELD) {
             yield_now().await;
         }
     }

@@ -74,6 +74,8 @@ struct AdmissionState {
     /// So much of the queue has been [called for](Admission::call_for_batch), and is taken without waiting for the gap.
     called_for: u64,
     is_call_awaited: bool,
+    /// Until when a call is expected.
+    call_due: Duration,
     batches_under_way: usize,
     /// The total cost of all requests that were ever queued.
     admitted: u64,
@@ -116,6 +118,7 @@ impl Admission {
         let mut guard = self.state.lock();
         let offered = requests.iter().filter(|(_, request)| !request.is_look_up()).count();
         let (arrived, now, state) = (now, now - self.began, &mut *guard);
+        let worthwhile = state.worthwhile(now);
         let client = state.clients.enter(&client_id, ClientQueues::default);
         let replier = &client.joint_streams.join(replier, &mut requests);
         let queued = client.streams.enter(replier, || {
@@ -136,7 +139,7 @@ impl Admission {
         let look_ups = requests.extract_if(.., |(_, request)| request.is_look_up()).collect();
         state.look_ups.push(arrived, client_id, &queued.stream, look_ups);
         queued.queue.push(now, offered, requests);
-        let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
+        let becomes_worthwhile = (state.queued + 1..=state.queued + cost).contains(&worthwhile);
         let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
         state.queued += cost;
         state.admitted += cost;
@@ -165,7 +168,7 @@ impl Admission {
     /// Waits for requests, and takes as many as have gathered, up to a full batch.
     pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
-        while state.queued < WORTHWHILE_COST {
+        while state.queued < state.worthwhile(self.began.elapsed()) {
             let gap_left = state.gap_ends.saturating_sub(self.began.elapsed());
             if (gap_left.is_zero() || state.called_for > 0) && state.queued > 0 {
                 break;
@@ -195,9 +198,10 @@ impl Admission {
         state.batches_under_way == 0 && state.called_for == 0 && std::mem::take(&mut state.is_call_awaited)
     }
 
-    /// Lets a small batch wait until this time, unless it is called for.
+    /// Lets any batch that is not full wait until this time, unless it is called for.
     pub fn gather_until(&self, time: Instant) {
-        self.state.lock().gap_ends = time.saturating_duration_since(self.began);
+        let (mut state, time) = (self.state.lock(), time.saturating_duration_since(self.began));
+        (state.gap_ends, state.call_due) = (time, time);
     }
 
     /// Has all that is queued checked now. Returns whether any request is on its way to the lanes. If so and the call `is_awaited`,
@@ -327,6 +331,13 @@ impl Admission {
         *queued -= taken + look_ups.take(BATCH_COST.saturating_sub(taken), &mut batch);
         batch.append(&mut parts);
         batch
+    }
+}
+
+impl AdmissionState {
+    /// The least batch that need not wait. Just before a call, half a batch would leave a small and costly rest.
+    fn worthwhile(&self, now: Duration) -> u64 {
+        if now < self.call_due { BATCH_COST } else { WORTHWHILE_COST }
     }
 }
 

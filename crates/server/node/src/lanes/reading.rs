@@ -15,13 +15,13 @@ use tollgate_mesh::Mesh;
 use super::{bell::FineTimer, handle::Lanes};
 
 const LOOK_FOR_THE_BEAT_EVERY: Duration = Duration::from_millis(100);
-/// A beat's requests are read in several parts if they cost more than this, which is about 150 ordinary payments. All but the
+/// A beat's requests are read in several parts if they cost more than this, which is about 60 ordinary payments. All but the
 /// last are then checked while the others are still arriving.
-const COST_OF_A_PART: u64 = 96 << 10;
+const COST_OF_A_PART: u64 = 40 << 10;
 const MOST_PARTS: u64 = 4;
 /// It covers the timer's lateness, and the usual spread of a reading's length.
 const MARGIN: Duration = Duration::from_micros(200);
-const LONGEST_LEAD: Duration = Duration::from_micros(2_500);
+const LONGEST_LEAD: Duration = Duration::from_micros(3_500);
 /// The signature threads stop waiting for a reading that is so late.
 const OVERDUE: Duration = Duration::from_millis(3);
 
@@ -102,6 +102,6 @@ mod tests {
         };
         assert_eq!(leads_us(800, COST_OF_A_PART / 2), [1_000]);
         assert_eq!(leads_us(800, 2 * COST_OF_A_PART), [5_000, 1_000]);
-        assert_eq!(leads_us(900_000, 900 * COST_OF_A_PART), [8_500, 6_500, 4_500, 2_500]);
+        assert_eq!(leads_us(900_000, 900 * COST_OF_A_PART), [9_500, 7_500, 5_500, 3_500]);
     }
 }
