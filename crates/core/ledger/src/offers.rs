@@ -158,28 +158,27 @@ impl<T> Offers<T> {
         Ok(gathering.take(after))
     }
 
-    /// Drops the entries that have outlived [`OFFER_LIFE`].
+    /// Drops the entries that have outlived [`OFFER_LIFE`], and copies the Offers that have waited for long.
     pub fn expire(&mut self, now: Now) {
-        let since = now.saturating_sub(OFFER_LIFE);
-        // Nearly all entries are short-lived, so a scan is seldom needed.
-        if self.earliest < since {
-            self.retain(|gathering| gathering.since >= since);
-            self.earliest = self.attempts.iter().map(|(_, it)| it.since).min().unwrap_or(Now::MAX);
+        let [alive_since, shared_since, overdue] =
+            [OFFER_LIFE, SHARED_FOR, 2 * SHARED_FOR].map(|age| now.saturating_sub(age));
+        if self.earliest < alive_since || self.earliest_shared < overdue {
+            let mut earliest = Now::MAX;
+            self.retain(|gathering| {
+                if gathering.since < alive_since {
+                    return false;
+                }
+                if gathering.since < shared_since
+                    && let OfferStage::Waiting(offer @ Offer { is_shared: true, .. }) = &mut gathering.offer
+                {
+                    (offer.request, offer.is_shared) = (offer.request.detached(), false);
+                }
+                earliest = earliest.min(gathering.since);
+                true
+            });
+            (self.earliest, self.earliest_shared) = (earliest, earliest.max(shared_since));
         }
         self.attempts.shrink();
-        if self.earliest_shared < now.saturating_sub(2 * SHARED_FOR) {
-            self.detach(now - SHARED_FOR);
-        }
-    }
-
-    /// Copies the Offers whose entries were made before `since`.
-    fn detach(&mut self, since: Now) {
-        self.earliest_shared = since;
-        for (_, gathering) in self.attempts.iter_mut().filter(|(_, it)| it.since < since) {
-            if let OfferStage::Waiting(offer @ Offer { is_shared: true, .. }) = &mut gathering.offer {
-                (offer.request, offer.is_shared) = (offer.request.detached(), false);
-            }
-        }
     }
 
     #[inline(always)]
@@ -221,9 +220,12 @@ impl<T> Offers<T> {
         self.retain(|gathering| used.of(gathering.client) > 0);
     }
 
-    fn retain(&mut self, stays: impl Fn(&Gathering<T>) -> bool) {
-        let dropped = self.attempts.split_off(|_, gathering| !stays(gathering));
-        self.bytes -= dropped.iter().map(|(_, gathering)| gathering.size_bytes()).sum::<usize>();
+    fn retain(&mut self, mut stays: impl FnMut(&mut Gathering<T>) -> bool) {
+        self.attempts.retain(|gathering| {
+            let stays = stays(gathering);
+            self.bytes -= if stays { 0 } else { gathering.size_bytes() };
+            stays
+        });
     }
 }
 

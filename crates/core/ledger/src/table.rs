@@ -154,6 +154,17 @@ impl<K: Hash + Eq, V> Table<K, V> {
         self.rows.iter_mut().flatten().take(self.len).map(|(key, value)| (&*key, value))
     }
 
+    /// Shows `stays` each value, and removes those for which it returns false.
+    pub fn retain(&mut self, mut stays: impl FnMut(&mut V) -> bool) {
+        for row in 0..self.rows.len() {
+            if self.rows[row].as_mut().is_some_and(|(_, value)| !stays(value)) {
+                let (key, _) = self.rows[row].as_ref().expect("it was just seen");
+                let at = self.find(self.hash(key), key).expect("a row has a link");
+                *self.unlink(at) = None;
+            }
+        }
+    }
+
     /// Moves some entries into a new table.
     pub fn split_off(&mut self, leaves: impl Fn(&K, &V) -> bool) -> Self {
         let mut other = Self::default();
@@ -250,7 +261,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn it_holds_what_a_plain_map_does(changes in vec((0..7, 0..512u16, 0..512u16), 0..30)) {
+        fn it_holds_what_a_plain_map_does(changes in vec((0..8, 0..512u16, 0..512u16), 0..30)) {
             let (mut table, mut map) = (Table::default(), BTreeMap::new());
             for (value, (kind, first, count)) in changes.into_iter().enumerate() {
                 let keys = first..first + count;
@@ -259,6 +270,10 @@ mod tests {
                         assert_eq!(table.get_or_insert_with(key, || value), map.entry(key).or_insert(value))
                     }),
                     3..6 => keys.for_each(|key| assert_eq!(table.remove(&key), map.remove(&key))),
+                    6 => {
+                        table.retain(|it| *it % 3 != value % 3);
+                        map.retain(|_, it| *it % 3 != value % 3);
+                    }
                     _ => {
                         let moved = table.split_off(|key, _| keys.contains(key));
                         assert_eq!(contents(&moved), map.extract_if(keys, |_, _| true).collect());

@@ -36,8 +36,24 @@ pub(crate) use as_text;
 macro_rules! hex_bytes {
     ($(#[$doc:meta])* $name:ident, $length:literal, $what:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
+
+        /// The order of the bytes. Their first word nearly always decides, which saves a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let first = |it: &Self| u64::from_be_bytes(it.0.as_chunks().0[0]);
+                first(self).cmp(&first(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         /// Hashes the bytes as a few integers, which hashers process much faster than a slice.
         impl Hash for $name {

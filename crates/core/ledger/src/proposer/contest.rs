@@ -39,11 +39,39 @@ pub(super) struct Contests {
     /// The contested coins, each with what is known of its holder.
     newer: HashMap<CoinId, Holder>,
     older: HashMap<CoinId, Holder>,
+    filter: CoinFilter,
     generation_ends: Now,
     /// As of the last tick.
     now: Now,
     /// When requests were first and last seen to wait for each coin. This is used only for statistics.
     waits: HashMap<CoinId, (Now, Now)>,
+}
+
+/// Has every contested coin, and few others. Each Claim asks about its coin, and the maps are too large to stay in the cache.
+#[derive(Default)]
+struct CoinFilter(Vec<u64>);
+
+impl CoinFilter {
+    const WORDS: usize = 2048;
+
+    /// A word, and two bits of it. They come from the digest in the parent's ID.
+    #[inline]
+    fn place(coin: &CoinId) -> (usize, u64) {
+        let bits = u64::from_le_bytes(coin.payment.0.as_chunks().0[2]).wrapping_add(coin.index.into());
+        (bits as usize % Self::WORDS, 1 << (bits >> 32 & 63) | 1 << (bits >> 40 & 63))
+    }
+
+    #[inline]
+    fn may_have(&self, coin: &CoinId) -> bool {
+        let (word, bits) = Self::place(coin);
+        self.0.get(word).is_some_and(|it| it & bits == bits)
+    }
+
+    fn add(&mut self, coin: &CoinId) {
+        let (word, bits) = Self::place(coin);
+        self.0.resize(Self::WORDS, 0);
+        self.0[word] |= bits;
+    }
 }
 
 /// The tickets that hold a contested coin or are about to, if they have passed a dry run.
@@ -80,6 +108,7 @@ pub(super) struct SlowedTicket {
 }
 
 impl Contests {
+    #[inline]
     pub fn has(&self, coin: &CoinId) -> bool {
         self.get(coin).is_some()
     }
@@ -141,15 +170,22 @@ impl Contests {
         self.get(coin)?.seniority
     }
 
+    #[inline]
     fn get(&self, coin: &CoinId) -> Option<&Holder> {
-        self.newer.get(coin).or_else(|| self.older.get(coin))
+        self.filter.may_have(coin).then(|| self.newer.get(coin).or_else(|| self.older.get(coin)))?
+    }
+
+    fn end_generation(&mut self) {
+        (self.older, self.filter) = (std::mem::take(&mut self.newer), CoinFilter::default());
+        self.older.keys().for_each(|coin| self.filter.add(coin));
     }
 
     /// Makes the coin contested, and returns its holder.
     fn mark(&mut self, coin: CoinId) -> &mut Holder {
         if self.newer.len() >= GENERATION_COINS {
-            self.older = std::mem::take(&mut self.newer);
+            self.end_generation();
         }
+        self.filter.add(&coin);
         self.newer.entry(coin).or_insert_with(|| self.older.remove(&coin).unwrap_or_default())
     }
 
@@ -171,7 +207,8 @@ impl Contests {
     pub fn expire(&mut self, now: Now) {
         self.now = now;
         if now >= self.generation_ends {
-            (self.older, self.generation_ends) = (std::mem::take(&mut self.newer), now + GENERATION);
+            self.generation_ends = now + GENERATION;
+            self.end_generation();
         }
     }
 }

@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
 use slab::Slab;
-use tollgate_ledger::{Op, ShardRequest, Waiting, Write, prefetch};
+use tollgate_ledger::{Op, Read, ShardRequest, Waiting, Write, prefetch};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::timeouts::{QUIET_FOR, RESEND_AFTER, SUSPECT_AFTER};
 use tollgate_topology::{GroupId, Now, Timestamp};
@@ -57,14 +57,18 @@ pub(super) enum RequestKind {
     GrantedOffer(Spot),
 }
 
+/// Each tick looks at all of them, and an overloaded validator has tens of thousands. So the request lies apart.
 pub(super) struct SingleCall<T> {
     pub purpose: T,
-    pub request: ShardRequest,
+    pub request: Box<ShardRequest>,
+    /// The request's own two.
+    pub number: u64,
+    pub prefix: u32,
     /// `None` if it has to be sent again.
     pub sent_to: Option<Destination>,
     pub began: Now,
     pub resend_at: Now,
-    /// When to ask the members too, if this is a status query.
+    /// When to ask the members too. That is never, unless this is a status query.
     pub recall_at: Now,
     /// The members that cannot tell that status, as a bit for each place in the membership.
     pub denied_by: u16,
@@ -114,7 +118,11 @@ impl<T> SingleCall<T> {
             sent_to,
             began: sent,
             resend_at: sent + RESEND_AFTER,
-            recall_at: sent + SUSPECT_AFTER,
+            recall_at: if matches!(request.op, Op::Read(Read::Status(_))) {
+                sent + SUSPECT_AFTER
+            } else {
+                Now::MAX
+            },
             denied_by: 0,
             sent,
             owed_since: (RequestKind::of(&request.op) != RequestKind::Offer).then_some(sent),
@@ -122,7 +130,9 @@ impl<T> SingleCall<T> {
             losses: 0,
             is_scout: false,
             parked: false,
-            request,
+            number: request.call,
+            prefix: request.op.prefix(),
+            request: Box::new(request),
         }
     }
 
@@ -174,7 +184,7 @@ impl<T: Copy> Calls<T> {
     pub fn add_single(&mut self, call: SingleCall<T>) {
         self.issued += 1;
         self.batched.push_back(None);
-        self.places.insert(call.request.call, self.singles.insert(call));
+        self.places.insert(call.number, self.singles.insert(call));
     }
 
     /// Where the call would be in the ring. That is out of bounds if it is older than them all.
@@ -215,7 +225,7 @@ impl<T: Copy> Calls<T> {
     /// Each call's purpose, with a prefix of the shard that it is for.
     pub fn prefixes(&self) -> impl Iterator<Item = (&T, u32)> {
         let batched = self.batched.iter().flatten().map(|call| (&call.purpose, call.to.1.first()));
-        batched.chain(self.singles.iter().map(|(_, call)| (&call.purpose, call.request.op.prefix())))
+        batched.chain(self.singles.iter().map(|(_, call)| (&call.purpose, call.prefix)))
     }
 
     /// The shard of each call in a batch that is owed a reply.

@@ -283,7 +283,7 @@ impl<T: Copy> ShardClient<T> {
     }
 
     fn resend(&mut self, now: Now, place: usize) {
-        let ShardRequest { call, client, waiting, op } = self.calls.singles[place].request.clone();
+        let ShardRequest { call, client, waiting, op } = *self.calls.singles[place].request.clone();
         let sent_to = self.send(call, client, &waiting, &op).map(|(_, to)| to);
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
@@ -389,7 +389,7 @@ impl<T: Copy> ShardClient<T> {
             );
             return Some(self.calls.remove_single(call));
         }
-        let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
+        let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.prefix);
         if self.batches.destination(self.map.position(prefix)) == Some(denied) {
             self.healths.entry(denied.1).or_default().leaderless = true;
             self.probe(now, prefix);
@@ -455,11 +455,8 @@ impl<T: Copy> ShardClient<T> {
             reached("validator: took a detour");
             self.news = true;
             self.calls.single_out_sent_by(Now::MAX, &self.batches);
-            let stuck = self
-                .calls
-                .singles
-                .iter_mut()
-                .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
+            let stuck =
+                self.calls.singles.iter_mut().filter(|(_, call)| route.range.contains_prefix(call.prefix));
             stuck.for_each(|(_, call)| call.sent_to = None);
             // A shard that counts as down gets no work, so an extra request must test whether the detour
             // reaches it.
@@ -505,13 +502,14 @@ impl<T: Copy> ShardClient<T> {
         for group in self.calls.owed_in_batches(now, &self.batches) {
             *owed[self.map.position(group.first())].get_or_insert(0) += 1;
         }
+        let routes = if self.calls.singles.is_empty() { &[] } else { self.map.routes() };
+        let healths = Vec::from_iter(routes.iter().map(|route| self.healths.get(&route.group)));
         for (place, call) in &self.calls.singles {
-            let position = self.map.position(call.request.op.prefix());
-            let route = &self.map.routes()[position];
+            let position = self.map.position(call.prefix);
             if call.owed_since.is_some() {
                 *owed[position].get_or_insert(0) += usize::from(!call.parked);
             }
-            let is = |state: &dyn Fn(&ShardHealth) -> bool| self.healths.get(&route.group).is_some_and(state);
+            let is = |state: &dyn Fn(&ShardHealth) -> bool| healths[position].is_some_and(state);
             // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the
             // queue.
             let is_overdue = || call.owed_since.is_some_and(|since| !is(&|it| it.has_queued(since)));
@@ -526,7 +524,7 @@ impl<T: Copy> ShardClient<T> {
                 *latest = call.sent.max(*latest);
             }
             if lost || (call.sent_to != self.batches.destination(position) && !is(&|it| it.leaderless)) {
-                due.push((call.began, call.request.call, place, lost));
+                due.push((call.began, call.number, place, lost));
             } else if call.parked && call.owed_since.is_some() {
                 parked.push((position, place));
             }
@@ -536,7 +534,7 @@ impl<T: Copy> ShardClient<T> {
             for (position, place) in parked {
                 let call = &self.calls.singles[place];
                 if latest_losses.get(&position).is_some_and(|&lost| call.sent <= lost) {
-                    due.push((call.began, call.request.call, place, true));
+                    due.push((call.began, call.number, place, true));
                 }
             }
         }
@@ -567,7 +565,7 @@ impl<T: Copy> ShardClient<T> {
     /// A call whose leader has changed is always sent again. Any other may be a blind copy, of which a shard gets few.
     fn may_copy(&mut self, now: Now, place: usize) -> bool {
         let call = &self.calls.singles[place];
-        let to = self.batches.destination(self.map.position(call.request.op.prefix()));
+        let to = self.batches.destination(self.map.position(call.prefix));
         match (call.sent_to.filter(|&it| Some(it) == to), call.owed_since) {
             (Some((_, group)), Some(since)) if !call.parked => {
                 self.healths.get_mut(&group).is_none_or(|health| health.take_copy(now, since))
@@ -598,7 +596,7 @@ impl<T: Copy> ShardClient<T> {
         if call.is_claim() && now < until {
             (call.owed_since, call.resend_at) = (None, until);
         } else {
-            let number = call.request.call;
+            let number = call.number;
             self.calls.remove_single(number);
         }
     }

@@ -35,7 +35,7 @@ impl<T: Copy> ShardClient<T> {
                 continue;
             }
             call.recall_at = call.next_copy(now);
-            due.entry(self.map.position(payment.prefix())).or_default().push((call.request.call, payment));
+            due.entry(self.map.position(payment.prefix())).or_default().push((call.number, payment));
         }
         for (position, payments) in due {
             let Route { group, ref membership, .. } = self.map.routes()[position];

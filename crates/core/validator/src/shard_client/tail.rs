@@ -15,18 +15,29 @@ const SCOUT_AFTER: Duration = Duration::from_millis(300);
 
 impl<T: Copy> ShardClient<T> {
     pub(super) fn send_scouts(&mut self, now: Now, wanted: impl Fn(&T) -> bool) {
-        // For each shard, when it was last sent a call that it owes, and the newest write among those.
+        if self.calls.singles.is_empty() {
+            return;
+        }
+        let mut has_later_call = vec![false; self.map.routes().len()];
+        for group in self.calls.owed_in_batches(now, &self.batches) {
+            has_later_call[self.map.position(group.first())] = true;
+        }
+        // For each other shard, when it was last sent a call that it owes, and the newest write among those.
         let mut tails = BTreeMap::new();
         for (place, call) in self.calls.singles.iter().filter(|(_, call)| !call.parked) {
             let (Some(since), Some((_, group, ..))) = (call.owed_since, call.sent_to) else { continue };
-            let (latest, write) = tails.entry(group).or_insert((since, None));
-            *latest = since.max(*latest);
-            if RequestKind::of(&call.request.op) == RequestKind::Write && wanted(&call.purpose) {
-                *write = Some((since, call.request.call, place)).max(*write);
+            if has_later_call[self.map.position(group.first())] {
+                continue;
             }
-        }
-        if !tails.is_empty() {
-            self.calls.owed_in_batches(now, &self.batches).for_each(|group| _ = tails.remove(&group));
+            let ((latest, write), own) =
+                (tails.entry(group).or_insert((since, None)), Some((since, call.number, place)));
+            *latest = since.max(*latest);
+            if own > *write
+                && RequestKind::of(&call.request.op) == RequestKind::Write
+                && wanted(&call.purpose)
+            {
+                *write = own;
+            }
         }
         for (group, (latest, write)) in tails {
             let Some((.., place)) = write else { continue };
