@@ -57,6 +57,8 @@ pub struct Cluster {
     map: RangeMap,
     step: u32,
     is_measuring: bool,
+    /// Requests and replies take so many more steps.
+    pub delay: u32,
     pub costs: Costs,
 }
 
@@ -104,6 +106,7 @@ impl Cluster {
             map: genesis.view().shards,
             step: 0,
             is_measuring: false,
+            delay: 0,
             costs: Costs::default(),
         }
     }
@@ -173,7 +176,7 @@ impl Cluster {
             let is_hurried = !may_relay || recipient.leader != to;
             recipient.mail.push(Letter {
                 from: id,
-                due: step + links,
+                due: step + links + if may_relay { self.delay } else { 0 },
                 is_hurried,
                 bytes: bytes.split_to(length),
             });

@@ -4,6 +4,7 @@
 //! as small, and caches as cold, as on separate machines. Messages are encoded and decoded. There are no sockets, disks or signatures.
 //!
 //! Two arguments give another number of nodes, and of payments for each node in each beat. The defaults make 500,000 a second.
+//! A third delays each request and reply by so many milliseconds, to show what a payment costs when the cluster is slow.
 
 mod cluster;
 mod disk;
@@ -16,7 +17,6 @@ use crate::cluster::{Cluster, Costs, FOUNDED_S};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WARMING_BEATS: usize = 30;
 const MEASURED_BEATS: usize = 100;
 /// Enough for three inputs to each payment.
 const OUTPUTS_OF_A_MINT: usize = 30;
@@ -45,11 +45,12 @@ fn transfer(random: &mut StdRng, coins: &mut Vec<Input>) -> Payment {
 
 fn main() {
     let argument = |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("a number"));
-    let (nodes, payments) = (argument(1, 54), argument(2, 56));
+    let (nodes, payments, delay_ms) = (argument(1, 54), argument(2, 56), argument(3, 0));
+    let warming_beats = 30 + delay_ms;
     let (mut cluster, mut random, mut coins) = (Cluster::new(nodes), StdRng::seed_from_u64(1), Vec::new());
     let owner = output(&mut random, 100_000);
     (0..200).for_each(|_| cluster.beat());
-    for _ in 0..WARMING_BEATS + MEASURED_BEATS {
+    for _ in 0..warming_beats + MEASURED_BEATS {
         for _ in 0..nodes * payments / PAYMENTS_FOR_EACH_MINT {
             let mint = sealed(Draft::mint(random.random(), vec![owner; OUTPUTS_OF_A_MINT]));
             coins.extend(mint.coins());
@@ -62,9 +63,10 @@ fn main() {
     // A node that has run for a while reuses memory, and takes few page faults.
     drop(std::hint::black_box(vec![vec![1u8; 512 << 10]; 1000]));
 
+    cluster.delay = delay_ms as u32;
     let mut recent: Vec<PaymentId> = Vec::new();
-    for beat in 0..WARMING_BEATS + MEASURED_BEATS {
-        if beat == WARMING_BEATS {
+    for beat in 0..warming_beats + MEASURED_BEATS {
+        if beat == warming_beats {
             cluster.begin_measuring();
         }
         for number in 0..nodes * payments {
