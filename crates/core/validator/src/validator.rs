@@ -64,7 +64,8 @@ impl ValidatorOutput {
 pub struct Validator {
     tuning: ValidatorTuning,
     tasks: Slab<Task>,
-    /// When the task at each index counts as slow, or `Now::MAX` if there is none. A tick reads no task that is not slow.
+    /// From when on a tick must look at the task at each index, or `Now::MAX` if there is none. A slow task is looked at once, and again when
+    /// it has moved or is near its deadline.
     slow_at: Vec<Now>,
     started: u64,
     refusals: Refusals,
@@ -438,6 +439,8 @@ impl Validator {
                 TaskKind::Direct { tag, reply } => shard_replies.push((tag, reply)),
                 _ => {}
             }
+        } else {
+            self.slow_at[place] = self.slow_at[place].min(*began + LONGEST_COMMIT_ORDER);
         }
         unresolved.into_iter().for_each(|ticket| self.resolve(now, ticket));
     }
@@ -520,8 +523,11 @@ impl Validator {
         if must_renew {
             self.next_renewal = now + RENEW_INTERVAL;
         }
-        for (place, _) in self.slow_at.iter().enumerate().filter(|(_, slow_at)| **slow_at <= now) {
+        for (place, slow_at) in self.slow_at.iter_mut().enumerate().filter(|(_, slow_at)| **slow_at <= now) {
             let task = &mut self.tasks[place];
+            if !matches!(&task.work, TaskKind::Submit(attempt) if attempt.needs_more_time()) {
+                *slow_at = task.arrived + self.tuning.deadline;
+            }
             let is_due = task.began + self.tuning.deadline <= now;
             if let TaskKind::Submit(attempt) = &task.work {
                 self.commit_order.step_aside(attempt.payment(), |it| _ = self.shard_client.ask(now, it));

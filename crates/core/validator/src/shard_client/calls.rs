@@ -40,6 +40,7 @@ pub(super) struct BatchedCall<T> {
     pub number: u64,
     pub purpose: T,
     pub request: Spot,
+    pub prefix: u32,
     pub to: Destination,
     pub kind: RequestKind,
 }
@@ -259,9 +260,17 @@ impl<T: Copy> Calls<T> {
         }
     }
 
+    pub fn single_out_if(&mut self, is_meant: impl Fn(&BatchedCall<T>) -> bool, batches: &Batches) {
+        for slot in 0..self.batched.len() {
+            if let Some(call) = self.batched[slot].take_if(|it| is_meant(it)) {
+                self.make_single(call, batches);
+            }
+        }
+    }
+
     #[cold]
     fn make_single(&mut self, call: BatchedCall<T>, batches: &Batches) -> usize {
-        let BatchedCall { number, purpose, request, to, kind } = call;
+        let BatchedCall { number, purpose, request, to, kind, .. } = call;
         let decode = |spot| batches.request(spot).decode().expect("it was written here");
         let mut single = SingleCall::new(batches.sent(request), Some(to), purpose, decode(request));
         if let RequestKind::GrantedOffer(completion) = kind {

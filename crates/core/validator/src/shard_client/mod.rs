@@ -207,7 +207,7 @@ impl<T: Copy> ShardClient<T> {
                 RequestKind::Write if waiting.is_quiet => RequestKind::QuietClaim,
                 kind => kind,
             };
-            let call = BatchedCall { number, purpose, request, to, kind };
+            let call = BatchedCall { number, purpose, request, prefix: op.prefix(), to, kind };
             self.calls.add_batched(call);
         } else {
             self.probe(now, op.prefix());
@@ -494,8 +494,15 @@ impl<T: Copy> ShardClient<T> {
         if ticked {
             self.count_quiet_claims(now);
         }
-        if let Some(time) = if has_news { Some(Now::MAX) } else { now.checked_sub(BATCH_LIFE) } {
+        if let Some(time) = now.checked_sub(BATCH_LIFE) {
             self.calls.single_out_sent_by(time, &self.batches);
+        }
+        if has_news {
+            // One team's new leader should cost the calls to all the others nothing.
+            let (map, batches) = (&self.map, &self.batches);
+            let has_moved =
+                |call: &BatchedCall<T>| batches.destination(map.position(call.prefix)) != Some(call.to);
+            self.calls.single_out_if(has_moved, batches);
         }
         let (mut due, mut parked, mut latest_losses) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut owed = vec![None; self.map.routes().len()];
