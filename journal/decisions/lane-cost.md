@@ -13,7 +13,7 @@ On 63 two-core machines, each microsecond that lanes spend on a payment is worth
 
 ## How we measured
 
-`cargo run --release -p tollgate-sim --example lane_cost` runs 63 real lanes on one thread, on simulated time, under a load like `retail` at 500,000 a second. A message then holds
+`cargo run --release -p tollgate-sim --example lane_cost` has [since been given team leaders](a-leaders-lane.md#how-we-measured). Here it runs 63 real lanes on one thread, on simulated time, under a load like `retail` at 500,000 a second. A message then holds
 one or two requests, and every turn begins with cold caches. It counts the CPU time of the turns, with the encoding of messages. It has no sockets, TLS or real history, which took about
 three tenths of a lane in a real cluster of 15 nodes. Its caches are colder than a real node's, since 62 other nodes run between two turns. So it overstates what prefetching gains.
 

@@ -1,8 +1,8 @@
 # A turn's requests as one batch, and quiet Claims
 
 - **Decision:** A validator writes a turn's requests for all shards into one batch, and a call's number says where its record is.
-- **Status:** In use. Quiet Claims, by which a shard tells the validator of a grant only when that is needed, are built and tested but **not in use**: they change the protocol, and gained nothing on real nodes.
-  They are in f4991390 and 8039c9be. The two are the first of [six stages](#the-stages-that-remain) toward a batch that stays whole from the socket to apply.
+- **Status:** In use. Quiet Claims, by which a shard tells the validator of a grant only when that is needed, gained nothing at first. They came into use [with team leaders](a-leaders-lane.md).
+  The two are the first of [six stages](#the-stages-that-remain) toward a batch that stays whole from the socket to apply.
 - **Key figure:** With 63 lanes on one core, a payment takes 12% less after the first change, and 3% less again after the second. On nine real nodes, the two together gained nothing beyond the noise.
 - **What lost:** On paper: a timer for `CommitOffer` in the validator, and a validator that asks again for a grant. In the simulator: withholding replies by a timer alone.
 
@@ -94,10 +94,11 @@ The first change alone then passed 1,500 seeds in format 27, 500 in format 26, a
 5. It sends all such replies when it splits or steps down, when it knows no leader for a grant, and when its lane gets a route. A leader that steps down sends a route to each lane that sent it a grant in the last two ticks.
 6. Any answer of the home but `Busy` ends the validator's quiet calls. Each counts as a write of the input's shard, and is owed a reply only from 60 ms on.
 7. The home forgets a quiet Offer when it takes it up. It ignores a `CommitOffer` for a payment in its queue, answers `accepted` from its history, and otherwise asks for the Commit.
+8. When a tick sends such a reply, the lane probes the payment's home, unless that shard's leader has itself sent grants here in the last two ticks. Nothing else would show it that the leader has died.
 
 ## The stages that remain
 
-None is built. The gains are estimates from the last column above, for 63 nodes. Even all four would leave about 10 µs, of which the three applies are 4.
+[Stages 3 and 4 are now built](a-leaders-lane.md), in a simpler form, and 6 proved not worth it. The gains are estimates from the last column above, for 63 nodes. Even all four would leave about 10 µs, of which the three applies are 4.
 
 | stage | design | deletes | gain |
 | --- | --- | --- | --- |
