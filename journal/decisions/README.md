@@ -2,6 +2,7 @@
 
 - [A node at the full ledger's size](a-full-node.md)
 - [What a payment costs in a team leader's lane](a-leaders-lane.md)
+- [What a commit waits for on a small machine](a-quicker-commit.md)
 - [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
 - [Admission](admission.md)
 - [Screening and applying in batches](applying-in-batches.md)

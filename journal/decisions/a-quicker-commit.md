@@ -62,8 +62,11 @@ Both are single runs on a crowded machine with one shared disk.
 
 - Three nodes took 28,000 payments a second for 40 s while every call to a store took 1.5 s, so that the stores took about a twentieth of the rate. They accepted 27,936 a second, and their spools spilled.
   The p99 was 680 ms. We had no run without the delay beside it, so we do not know how much of that was the spilling. That build had none of these changes.
-- One node with `cores = 2` and otherwise default settings imported 110 million coins in 54 s, and split them into 48 shards. It then held 14,000 payments a second for a minute, through checkpoints, with a p99 of 36 ms and 36 bytes a coin.
+- One node with `cores = 2` and otherwise the defaults of that time imported 110 million coins in 54 s, and split them into 48 shards. It then held 14,000 payments a second for a minute, through checkpoints, with a p99 of 36 ms and 36 bytes a coin.
   A restart took 23 s and 3.6 GB, of which 13 s went on opening 4.9 GB of log. That reads every file twice, on one thread.
+
+Forty-eight shards would cost a team about half a core at a beat of 7 ms, by the figure above. So `split_coins` is now 32 million and not 4, which leaves six. A split moves whole parts of the coin table, so its pause does not grow with the shard.
+A snapshot that replaces a state takes a second copy of up to two shards, 1.1 GB at that size. Founding with one shard a team gained 10 ms and 4 µs in single runs on 63 machines. It is not the default, since a later shard shares its source's lane, and `init` does not know the machines' sizes.
 
 ## In detail: deputies
 

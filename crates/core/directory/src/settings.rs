@@ -32,7 +32,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             balancing: true,
-            split_coins: 4_000_000,
+            split_coins: 32_000_000,
             grace_s: 60,
             moves_per_node: 2,
             replicas_per_node: None,

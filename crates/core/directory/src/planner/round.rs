@@ -13,7 +13,7 @@ use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 /// Each leadership transfer or split pauses its shard briefly, so a node is asked for only this many at once.
 const PAUSES_PER_NODE: u32 = 2;
 /// No shard is split while one of its nodes has this many replicas. Each takes memory, files and heartbeats, and shards
-/// never merge. With the default `split_coins`, so many hold four billion coins or more.
+/// never merge. With the default `split_coins`, so many hold more coins than any machine does.
 const MAX_REPLICAS: u32 = 2048;
 /// The gap between two nodes must exceed a group's weight by a quarter, and by this share of the mean load, before
 /// it is worth a handover.

@@ -113,7 +113,13 @@ fn twelve_nodes_shrink_to_six_and_the_directory_moves_too() {
 #[test]
 fn a_paused_balancer_still_drains() {
     let mut model = SimulatedCluster::new(3);
-    model.command(DirectoryCommand::Configure(Settings { balancing: false, ..Settings::default() })).unwrap();
+    model
+        .command(DirectoryCommand::Configure(Settings {
+            balancing: false,
+            split_coins: 4_000_000,
+            ..Settings::default()
+        }))
+        .unwrap();
     model.grow_to(6, 3);
     assert_eq!(model.run(60), WorkDone::default());
     model.command(DirectoryCommand::Drain(NodeId(2))).unwrap();
@@ -136,6 +142,15 @@ fn a_small_node_takes_only_what_fits() {
     model.run(60);
     assert!((1..=400_000_000).contains(&used(&mut model)));
     assert_eq!(model.run(300), WorkDone::default());
+}
+
+/// Each of a team's shards costs an entry in every beat.
+#[test]
+fn the_full_ledger_leaves_a_team_few_shards_with_the_default_settings() {
+    let mut genesis = genesis(108, 3, 3).unwrap();
+    genesis.settings = Settings::default();
+    let model = SimulatedCluster::found(genesis, 4_000_000_000);
+    assert_eq!(model.shards().count(), 36 * 6);
 }
 
 #[test]

@@ -80,7 +80,9 @@ pub fn genesis(nodes: usize, zones: usize, replication: u8) -> Result<Genesis, L
     let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
     let profiles = (0..nodes).map(|index| profile(index + 1, index % zones)).collect();
     let credentials = vec![Credential::new("admin", [tollgate_topology::Scope::Admin], "secret")];
-    Genesis::lay_out(ledger, TagKey([7; 16]), profiles, replication, credentials, Settings::default())
+    // Small shards give the planner many to work with.
+    let settings = Settings { split_coins: 4_000_000, ..Settings::default() };
+    Genesis::lay_out(ledger, TagKey([7; 16]), profiles, replication, credentials, settings)
 }
 
 impl SimulatedCluster {
