@@ -5,6 +5,8 @@
 - **Key figure:** In the simulator, three teams that were offered twice their capacity accepted 97% of it. Before, they fell to nothing at 120%, or at 90% once a leader was killed.
 - **What lost:** Judging by the leader's word alone, judging by delay alone, one window for the whole node, and credit that the leader counts out.
 
+435354d0 has switches for the target of queueing and the threshold of busyness.
+
 ## The problem
 
 Team leaders collapsed on 63 machines at 500,000 a second, and accepted 167,000. Followers admitted payments while their own lanes were idle, so the mailbox paced nothing. The only other limit began after 600 ms of slow writes, and allowed 600 ms of work.
@@ -39,6 +41,8 @@ The last column changed several things at once, and we did not part them. A seco
 With the delay in the rule, a threshold of 50% did as well as one of 65%.
 
 Eighteen real nodes on four cores of a very noisy machine were offered 120,000 a second for 10 s, once each. They accepted 482 a second before, 13,000 with the leader's word alone, and 61,000 with both. The runs were twenty minutes apart, so only the size of the difference counts.
+
+On those cores, a client sent 15,000 a second while another added 60,000 for 10 s. The first one's p99 was normal 1 s after that, in one run, but had been up to 7 s meanwhile. We had no quiet machine on which to find the capacity.
 
 On 63 machines at 500,000 a second, one run of 52790ed1 accepted all, with a p50 of 83 ms and a p99 of 279. It had many other changes since the collapse.
 
@@ -75,6 +79,8 @@ On 63 machines at 500,000 a second, one run of 52790ed1 accepted all, with a p50
 - A full cluster loses the gain of quiet Claims, which in the simulator is about a tenth. So it has two stable rates.
 - Aborts need no credit, and [can swamp a starved leader](../open-bugs/aborts-swamp-a-starved-leader.md).
 - A bottleneck that makes no leader busy, such as a narrow link, still gets 600 ms of work.
+- A chain is not shown to make 100,000 links a second. We guessed that its client's window holds it back, and 1aad1380 has switches for that. On a starved machine, a window four times as wide made 11,000 links a second against 15,000,
+  and raised the p99 of the shard's other payments from 154 to 1,338 ms, in one run each. So we left it alone. Nor have we timed a storm beside a sweep, or very wide payments at the peak.
 - A refusal tells the client its reason and a fixed delay, but its cause is only in the metrics.
 
 ## In detail
