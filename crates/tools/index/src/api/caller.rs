@@ -99,13 +99,19 @@ impl Caller {
         Ok(caller)
     }
 
-    /// For a request that names its owners in its body, which is read only for a valid token. [Judge](Self::judge_payers) each.
+    /// For a request that names its owners in its body, which is read only for a token that was valid lately.
+    /// [Judge](Self::judge_payers) each.
     pub async fn of_any_owner(api: &Arc<Api>, headers: &HeaderMap) -> Result<Self, ApiError> {
         let caller = Self::unjudged(api, headers, PublicKey([0; 32]))?;
         if api.tokens.authenticate(bearer_token(headers)).is_err() {
-            caller.judge_for(caller.owner).await?;
+            caller.judge_token().await?;
         }
         Ok(caller)
+    }
+
+    /// It may be for any owners.
+    pub async fn judge_token(&self) -> Result<(), ApiError> {
+        self.judge_for(self.owner).await.map(drop)
     }
 
     /// Judges the token, as must be done again after any wait.

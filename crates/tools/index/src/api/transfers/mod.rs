@@ -133,17 +133,10 @@ pub(super) async fn make_transfers(
     // A token's first request comes on an anonymous connection, which is read slowly.
     let close =
         head.extensions.get::<AnonymousConnection>().inspect(|it| it.lift()).map(|_| [(CONNECTION, "close")]);
-    let too_large = |what: &str| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", what);
-    let body = to_bytes(body, MAX_BODY_BYTES)
-        .await
-        .map_err(|_| too_large("the body is cut short, or over 16 MiB"))?;
-    let Transfers { transfers } = request::read(&mut serde_json::Deserializer::from_slice(&body))?;
-    if transfers.len() > MAX_TRANSFERS || transfers.iter().map(|it| it.to.len()).sum::<usize>() > MAX_PAYEES {
-        return Err(too_large("a request has at most 1,000 transfers and 100,000 payees"));
-    }
-    if transfers.is_empty() {
-        return Err(ApiError::bad_request("there is no transfer").at_field("transfers"));
-    }
+    let transfers = match transfers_in(body).await {
+        Ok(transfers) => transfers,
+        Err(error) => return caller.judge_token().await.and(Err(error)),
+    };
     let mut calls = Vec::from_iter(transfers.into_iter().map(Call::new));
     let (deadline, mut pause) = (Instant::now() + HOLD_FOR, FIRST_PAUSE);
     loop {
@@ -157,6 +150,21 @@ pub(super) async fn make_transfers(
     caller.judge_payers(calls.iter().map(Call::owner).collect()).await?;
     Ok((close, Json(Results { results: calls.into_iter().map(Call::into_outcome).collect() }))
         .into_response())
+}
+
+async fn transfers_in(body: axum::body::Body) -> Result<Vec<Transfer>, ApiError> {
+    let too_large = |what: &str| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", what);
+    let body = to_bytes(body, MAX_BODY_BYTES)
+        .await
+        .map_err(|_| too_large("the body is cut short, or over 16 MiB"))?;
+    let Transfers { transfers } = request::read(&mut serde_json::Deserializer::from_slice(&body))?;
+    if transfers.len() > MAX_TRANSFERS || transfers.iter().map(|it| it.to.len()).sum::<usize>() > MAX_PAYEES {
+        return Err(too_large("a request has at most 1,000 transfers and 100,000 payees"));
+    }
+    if transfers.is_empty() {
+        return Err(ApiError::bad_request("there is no transfer").at_field("transfers"));
+    }
+    Ok(transfers)
 }
 
 /// Takes every call as far as it can go without waiting.
