@@ -515,14 +515,13 @@ impl Proposer {
         is_new: bool,
     ) -> Option<RetryReason> {
         // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
-        let expiring = match step {
-            Step::Claim(ClaimStep { payment, .. }) | Step::Plain(Write::Reserve { key: payment, .. }) => {
-                Some(payment)
-            }
-            Step::Commit(commit) => Some(commit.payment.id_in_place()),
-            _ => None,
+        let is_too_far = match step {
+            Step::Claim(ClaimStep { payment, .. }) => self.timekeeper.is_too_far_ahead(payment),
+            Step::Commit(commit) => self.timekeeper.is_too_far_ahead(commit.payment.id_in_place()),
+            Step::Plain(Write::Reserve { key, .. }) => self.timekeeper.is_reserved_too_long(key),
+            _ => false,
         };
-        if expiring.is_some_and(|id| self.timekeeper.is_too_far_ahead(id)) {
+        if is_too_far {
             return Some(RetryReason::ExpiryTooFar);
         }
         let share = match step {
