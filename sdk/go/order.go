@@ -88,6 +88,24 @@ func newOrder(payer Owner, payees []Payee, details Details) (*order, error) {
 	return &o, details.Asset.check()
 }
 
+// checkAll takes the bodies of one answer, no two of which may pay the same payee.
+func (o *order) checkAll(offers ...offer) ([]*Payment, error) {
+	payments, isPaid := make([]*Payment, len(offers)), map[uint32]bool{}
+	for i, offer := range offers {
+		var err error
+		if payments[i], err = o.check(offer); err != nil {
+			return nil, err
+		}
+		for payee := offer.First; payee < offer.First+offer.Count; payee++ {
+			if isPaid[payee] {
+				return nil, ErrWrongBody
+			}
+			isPaid[payee] = true
+		}
+	}
+	return payments, nil
+}
+
 // check is what keeps the money safe from the index, which holds no key.
 func (o *order) check(offer offer) (*Payment, error) {
 	payment, err := decodeBody(offer.Body)

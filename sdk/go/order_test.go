@@ -34,8 +34,11 @@ func TestOnlyTheBodyThatWasAskedForIsSigned(t *testing.T) {
 			o = must(payoutOrder(payer, payees, details))
 		}
 		same(t, string(must(json.Marshal(o))), string(must(json.Marshal(item))))
-		if _, err := o.check(v.Offer); (err == nil) != v.IsRight {
+		if _, err := o.checkAll(v.Offer); (err == nil) != v.IsRight {
 			t.Errorf("%s: %v", v.Name, err)
+		}
+		if _, err := o.checkAll(v.Offer, v.Offer); (err == nil) != (v.IsRight && v.Offer.Count == 0) {
+			t.Errorf("%s, twice: %v", v.Name, err)
 		}
 	}
 }

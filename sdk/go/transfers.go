@@ -186,12 +186,12 @@ func hasLostARace(failure error) bool {
 }
 
 func signAll(ledger Ledger, from Account, o *order, offers []offer) ([]*SignedPayment, error) {
-	signed := make([]*SignedPayment, len(offers))
-	for i, offer := range offers {
-		payment, err := o.check(offer)
-		if err != nil {
-			return nil, err
-		}
+	payments, err := o.checkAll(offers...)
+	if err != nil {
+		return nil, err
+	}
+	signed := make([]*SignedPayment, len(payments))
+	for i, payment := range payments {
 		if signed[i], err = payment.SignWith(ledger, []*Policy{from.Policy}, from.Signers...); err != nil {
 			return nil, err
 		}

@@ -59,7 +59,10 @@ def test_only_the_body_that_was_asked_for_is_signed(case: dict[str, Any]) -> Non
         order = Order.of_payout(payer, payees, key, asset, bytes.fromhex(item["reference_hex"]))
     assert order.item == item
     with nullcontext() if case["is_right"] else pytest.raises(RequestError, match="not signed"):
-        order.check(case["offer"])
+        order.check_all([case["offer"]])
+    is_merge = case["is_right"] and not case["offer"]["count"]
+    with nullcontext() if is_merge else pytest.raises(RequestError, match="not signed"):
+        order.check_all([case["offer"]] * 2)
 
 
 def test_each_key_pays_once_although_one_of_its_callers_stalls(

@@ -24,9 +24,27 @@ export interface Offer {
   count: number;
 }
 
+const WRONG = "the index gave a payment that is not the one asked for, so it was not signed";
+
+/** Takes the bodies of one answer, no two of which may pay the same payee. */
+export function checkAll(order: Order, offers: readonly Offer[]): Payment[] {
+  const payments = offers.map((offer) => check(order, offer));
+  const paid = offers.flatMap(({ first, count }) => Array.from({ length: count }, (_, at) => first + at));
+  if (new Set(paid).size !== paid.length) throw new TollgateError(WRONG);
+  return payments;
+}
+
+function read(body: string): Payment {
+  try {
+    return new Payment(decode(Buffer.from(body, "hex")));
+  } catch (cause) {
+    throw new TollgateError(WRONG, { cause });
+  }
+}
+
 /** This is what keeps the money safe from the index, which holds no key. */
-export function check(order: Order, { body, first, count }: Offer): Payment {
-  const payment = new Payment(decode(Buffer.from(body, "hex")));
+function check(order: Order, { body, first, count }: Offer): Payment {
+  const payment = read(body);
   const { kind, inputs, outputs, key, reference } = payment.fields;
   const [wanted, position] = [order.payees.slice(first, first + count), Buffer.alloc(4)];
   position.writeUInt32BE(first);
@@ -37,12 +55,13 @@ export function check(order: Order, { body, first, count }: Offer): Payment {
   };
   const isRight =
     kind === "transfer" &&
+    Number.isInteger(first) &&
     wanted.length === count &&
     wanted.every(isPaid) &&
     [...inputs, ...outputs.slice(count)].every(
       ({ owner, asset = "" }) => owner === order.payer && asset === order.asset,
     ) &&
     (count === 0 || (key === hash.slice(0, 32) && order.reference.equals(reference)));
-  if (!isRight) throw new TollgateError("the index gave a payment that is not the one asked for, so it was not signed");
+  if (!isRight) throw new TollgateError(WRONG);
   return payment;
 }

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { ASSET_RULE, isAsset, ofAsset } from "./assets.js";
 import { Client } from "./client.js";
 import { InDoubtError, RefusedError, TollgateError, UnavailableError } from "./errors.js";
-import { check, type Offer, type Order } from "./order.js";
+import { checkAll, type Offer, type Order } from "./order.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
 import type { Ledger } from "./payment.js";
 import { Policy } from "./policy.js";
@@ -147,7 +147,7 @@ export class Transfers {
       let [pauseMs, why] = [AFTER_A_RACE_MS, "the index has yet to hear of an accepted payment"];
       if (step.state === "wait") [pauseMs, why, after] = [step.retry_after_ms, step.reason, step.after ?? after];
       else {
-        const payments = step.bodies.map((offer) => check(order, offer));
+        const payments = checkAll(order, step.bodies);
         const signed = await Promise.all(payments.map((it) => it.signWith(ledger, signers, [policy])));
         const outcomes = await this.#client.submitAll(signed, { signal });
         const before = accepted.size;

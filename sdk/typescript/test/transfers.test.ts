@@ -11,7 +11,7 @@ import { Client, Transfers } from "tollgate-ledger";
 interface Case {
   name: string;
   is_right: boolean;
-  offer: object;
+  offer: { body: string; count: number };
   item: {
     from: string;
     key: string;
@@ -24,7 +24,13 @@ interface Case {
 
 const cases = JSON.parse(await readFile(new URL("../../../transfer-vectors.json", import.meta.url), "utf8")) as Case[];
 
-for (const { name, item, offer, is_right } of cases) {
+const answers = cases.flatMap(({ name, item, offer, is_right }) => [
+  { name, item, bodies: [offer], is_right },
+  { name: `${name}, given twice,`, item, bodies: [offer, offer], is_right: is_right && offer.count === 0 },
+  { name: `${name}, cut short,`, item, bodies: [{ ...offer, body: offer.body.slice(0, -2) }], is_right: false },
+]);
+
+for (const { name, item, bodies, is_right } of answers) {
   test(`${name} is ${is_right ? "" : "not "}signed`, async (t) => {
     // It is both the node and the index.
     const [ledger, asked] = ["00".repeat(16), [] as unknown[]];
@@ -33,7 +39,7 @@ for (const { name, item, offer, is_right } of cases) {
       if (request.method === "GET") return void response.end(JSON.stringify(about));
       void json(request).then((body) => {
         asked.push(body);
-        response.end(JSON.stringify({ results: [{ state: "sign", bodies: [offer] }] }));
+        response.end(JSON.stringify({ results: [{ state: "sign", bodies }] }));
       });
     });
     await once(server.listen(0, "127.0.0.1"), "listening");

@@ -48,6 +48,14 @@ class Order:
             item, [(None if to is None else parse_address(to), amount)], f"refund:{sale[:56]}".encode()
         )
 
+    def check_all(self, offers: Sequence[Json]) -> list[Payment]:
+        """The `bodies` of one answer, no two of which may pay the same payee."""
+        payments = [self.check(offer) for offer in offers]
+        paid = [at for offer in offers for at in range(offer["first"], offer["first"] + offer["count"])]
+        if len(paid) != len(set(paid)):
+            raise RequestError(_WRONG)
+        return payments
+
     def check(self, offer: Json) -> Payment:
         """One of the index's `bodies`. It pays some of the payees, or none if it only merges the payer's coins."""
         try:

@@ -101,7 +101,7 @@ class Transfers:
             offers = result["bodies"]
             signed = [
                 payment.sign(self.client.ledger, *account.signers, policies=[account.policy])
-                for payment in list(map(order.check, offers))
+                for payment in order.check_all(offers)
             ]
             failures = self._submit(signed)
             for offer, payment, failure in zip(offers, signed, failures, strict=True):

@@ -161,11 +161,7 @@ impl Transfers {
                 match timeout_at(deadline, self.gatherer.ask(order)).await.map_err(|_| in_doubt(why))? {
                     Ok(Answer::Paid { payments }) if !payments.is_empty() => return Ok(Step::Paid(payments)),
                     Ok(Answer::Sign { bodies }) if !bodies.is_empty() => {
-                        return bodies
-                            .into_iter()
-                            .map(|it| order.check(it))
-                            .collect::<Result<_, _>>()
-                            .map(Step::Sign);
+                        return order.check_all(bodies).map(Step::Sign);
                     }
                     Ok(Answer::Paid { .. } | Answer::Sign { .. }) => {
                         (PAUSE, "the index's answer is empty".into())

@@ -2,6 +2,8 @@
 //!
 //! The index holds no key, so a body is safe to sign only once it is known to pay what was asked, and nobody else.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_payment::{
@@ -145,7 +147,17 @@ impl Order {
         }
     }
 
-    pub(super) fn check(&self, Offer { body, first, count }: Offer) -> Result<Body, TransferError> {
+    /// Takes the bodies of one answer, no two of which may pay the same payee.
+    pub(super) fn check_all(&self, offers: Vec<Offer>) -> Result<Vec<Body>, TransferError> {
+        let mut paid = HashSet::new();
+        let check = |offer: Offer| {
+            let (first, count, body) = (offer.first, u32::from(offer.count), self.check(offer)?);
+            (first..first + count).all(|it| paid.insert(it)).then_some(body).ok_or(TransferError::WrongBody)
+        };
+        offers.into_iter().map(check).collect()
+    }
+
+    fn check(&self, Offer { body, first, count }: Offer) -> Result<Body, TransferError> {
         let payment = Payment::from_body(body.into()).map_err(|_| TransferError::WrongBody)?;
         let (Address(payer), count) = (self.from, usize::from(count));
         let key = Sha256::new_with_prefix("tollgate/transfer/v1").chain_update(first.to_be_bytes());
@@ -210,7 +222,9 @@ mod tests {
             };
             let order = order.unwrap();
             assert_eq!(serde_json::to_value(&order).unwrap(), *item);
-            assert_eq!(order.check(read(&case["offer"])).is_ok(), case["is_right"], "{}", case["name"]);
+            let passes = |copies| order.check_all(Vec::from_iter((0..copies).map(|_| read(&case["offer"])))).is_ok();
+            assert_eq!(passes(1), case["is_right"], "{}", case["name"]);
+            assert_eq!(passes(2), passes(1) && case["offer"]["count"] == 0, "{}, twice", case["name"]);
         }
     }
 }
