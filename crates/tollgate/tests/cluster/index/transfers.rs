@@ -149,6 +149,8 @@ async fn refunds_at_once_never_exceed_their_sale() {
     assert_eq!((count("paid"), count("refund_exceeds_sale")), (6, 6));
     assert_eq!(balance(&index, alice.public()).await, 90);
     for (key, terms, expected) in [
+        ("some", json!({ "payment": sale, "amount": "1" }), "paid"),
+        ("some", json!({ "payment": sale }), "key_reused key"),
         ("rest", json!({ "payment": sale }), "paid"),
         ("rest", json!({ "payment": sale }), "paid"),
         ("more", json!({ "payment": sale }), "refund_exceeds_sale"),
@@ -187,6 +189,21 @@ async fn a_payout_from_small_coins_is_resumed_and_takes_no_other_list() {
     assert!(first == second && first["payments"].as_array().unwrap().len() == 5, "{first}");
     for (owner, expected) in [(two[0], 9_000), (two[1], 9_000), (owner.public(), 0)] {
         assert_eq!(balance(&index, owner).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_does_not_begin_if_an_earlier_transfer_has_left_too_little() {
+    let (cluster, payee) = (small_cluster().await, new_key().public());
+    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]);
+    // The index may hear of one transfer in time, but hardly of each.
+    for owner in [(); 5].map(|()| new_key()) {
+        mint(&cluster, &owner, &[1_000; 3], b"").await;
+        let rent = result_of(&index.api, &transfer(&owner, "rent", &[(payee, 1_000)])).await;
+        assert!(submit(&cluster, &owner, &bodies_in(&rent)[0]).await);
+        let wages =
+            finish(&cluster, &index.api, &owner, &transfer(&owner, "wages", &[(payee, 1); 2_001])).await;
+        assert_eq!((outcome(&wages), &wages["payees_paid"]), ("insufficient_funds".into(), &json!(0)));
     }
 }
 

@@ -22,14 +22,26 @@ impl Index {
     }
 
     async fn get(&self, owner: &str, question: &str) -> Value {
+        let url = format!("{}/v1/owners/{owner}/{question}?wait_for=now", self.url);
+        eventually(question, async || self.answer(|http| http.get(&url)).await).await
+    }
+
+    /// The first result that is not `wait`.
+    async fn refund(&self, owner: &str, sale: &str) -> Value {
+        let url = format!("{}/v1/transfers", self.url);
+        let body = json!({ "transfers": [{ "from": owner, "key": sale, "refund": { "payment": sale } }] });
+        let ask = async || {
+            let result = self.answer(|http| http.post(&url).json(&body)).await?["results"][0].take();
+            (result["state"] != "wait").then_some(result)
+        };
+        eventually("a refund's result", ask).await
+    }
+
+    async fn answer(&self, request: impl Fn(reqwest::Client) -> reqwest::RequestBuilder) -> Option<Value> {
         _ = std::sync::Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let url = format!("{}/v1/owners/{owner}/{question}?wait_for=now", self.url);
-        let ask = async || {
-            let response = http.get(&url).bearer_auth(&self.token).send().await.ok()?;
-            serde_json::from_slice(&response.error_for_status().ok()?.bytes().await.ok()?).ok()
-        };
-        eventually(question, ask).await
+        let response = request(http).bearer_auth(&self.token).send().await.ok()?;
+        response.error_for_status().ok()?.json().await.ok()
     }
 }
 
@@ -65,6 +77,7 @@ async fn check_old_payments(ledger: &Released, index: &Index) -> i128 {
             let refusal = ledger.refusal(&format!("wallet --wallet shop {words} --index {}", index.url));
             assert!(refusal.contains("covered"), "{words}: {refusal}");
         }
+        assert_eq!(index.refund(&shop, id).await["error"]["code"], "refund_unknown");
     }
 
     let listed = || fs::read(ledger.local.dir().join("import.coins.csv")).unwrap();

@@ -305,7 +305,7 @@ async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
     let sale = cluster
         .sign(&Draft { outputs: vec![to(&shop.key(), 5); 2], ..cluster.draft(&cluster.coins(1).await) });
     cluster.via(0).submit(&sale).await.unwrap();
-    let (till, id) = (shop.copy("till", ""), sale.id());
+    let (till, backup, id) = (shop.copy("till", ""), shop.copy("backup", ""), sale.id());
     // It sees the coins before the refunds can spend them, or it would refuse for that reason.
     till.run("balance --deadline 90");
     shop.run(&format!("refund {id} 5"));
@@ -313,6 +313,7 @@ async fn of_a_payments_coins_no_more_are_received_than_its_refunds_leave() {
     shop.refuses(&format!("receive {id}:1 5"), "refunds have left 0");
     shop.run(&format!("refund {id} 5"));
     till.refuses(&format!("receive {id}:1 5"), "refunds have left 0");
+    assert!(!backup.command(&format!("receive {id}:1 5")).output().unwrap().status.success());
 }
 
 #[tokio::test]

@@ -222,7 +222,8 @@ mod tests {
             };
             let order = order.unwrap();
             assert_eq!(serde_json::to_value(&order).unwrap(), *item);
-            let passes = |copies| order.check_all(Vec::from_iter((0..copies).map(|_| read(&case["offer"])))).is_ok();
+            let passes =
+                |copies| order.check_all(Vec::from_iter((0..copies).map(|_| read(&case["offer"])))).is_ok();
             assert_eq!(passes(1), case["is_right"], "{}", case["name"]);
             assert_eq!(passes(2), passes(1) && case["offer"]["count"] == 0, "{}, twice", case["name"]);
         }

@@ -66,6 +66,8 @@ pub(crate) enum Verdict {
     /// The coins are too many for one payment, so these must gather them first.
     Merge(Vec<Payment>),
     Wait(&'static str),
+    /// It would begin a payout, by a balance that may lack earlier payments.
+    NeedsPresent,
     Short {
         balance: u128,
     },

@@ -59,6 +59,8 @@ pub(super) async fn decide(
             Verdict::BeforeStart
         } else if let Err(why) = expiry {
             Verdict::Wait(why)
+        } else if order.later.0 > 0 && order.needed.1 == 0 {
+            Verdict::NeedsPresent
         } else if reached.1 < order.needed.1 {
             Verdict::Wait("the index has yet to reach the present")
         } else if !wanted_keys.insert(key) {

@@ -2,6 +2,9 @@
 
 use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver, number};
 
+use serde_json::json;
+use tollgate_payment::Address;
+
 use super::*;
 use crate::index::transfers::{bodies_in, finish, result_of, submit, transfer};
 use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on};
@@ -103,4 +106,10 @@ async fn a_transfer_that_was_lost_or_stalled_pays_once_whoever_sends_it_again() 
         assert_eq!(finish(&new, &index.api, &new.alice, &transfer).await["state"], "paid");
     }
     assert_eq!(balance(&index, payee).await, 6);
+
+    // Transfers go on, but a lost payment that can still be sent again may be a refund.
+    let sale = finish(&new, &index.api, &new.alice, &transfer(&new.alice, "lost", &[(payee, 3)])).await;
+    let refund =
+        json!({ "from": Address(payee), "key": "back", "refund": { "payment": sale["payments"][0] } });
+    assert_eq!(index.api.transfer(&refund).await.unwrap()["state"], "wait");
 }

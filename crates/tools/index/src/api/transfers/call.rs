@@ -26,6 +26,8 @@ use crate::transfers::{self, Order, Verdict};
 const MAX_KEY_BYTES: usize = 255;
 const PART_PAYEES: usize = 1_000;
 const PARTS_AT_ONCE: usize = 16;
+/// A refund of all that is left has other terms than one of any amount.
+const NONCE_OF_THE_REST: u64 = 1;
 const RETRY_AFTER_MS: u32 = 20;
 const NO_CLUSTER: &str = "the index cannot ask the cluster";
 /// Without a status, the caller submits the body again, and so learns it.
@@ -57,12 +59,16 @@ impl Call {
         let mut call = Self {
             account: Account { owner: from.0, asset },
             key,
-            nonce: if payees.len() > PART_PAYEES { nonce_of(&payees) } else { 0 },
+            nonce: match refund {
+                Some(Refund { amount: None, .. }) => NONCE_OF_THE_REST,
+                _ if payees.len() > PART_PAYEES => nonce_of(&payees),
+                _ => 0,
+            },
             payees,
             reference: Vec::new(),
             refund,
             sale: None,
-            after_us: after.map(|it| it.0),
+            after_us: after.map(|it| it.0).filter(|it| *it > 0),
             paid: Vec::new(),
             outcome: None,
             reason: "",
@@ -132,7 +138,7 @@ impl Call {
     /// Takes the verdicts on its orders. Returns whether it has further orders at once.
     pub async fn take(&mut self, api: &Api, verdicts: Vec<Verdict>) -> bool {
         let (first_part, mut bodies, mut refusal) = (self.paid.len(), Vec::new(), None);
-        let (mut payees_paid, mut may_have_income) = (self.payees.len().min(first_part * PART_PAYEES), false);
+        let (mut payees_paid, mut needs_present) = (self.payees.len().min(first_part * PART_PAYEES), false);
         let count = verdicts.len();
         for (verdict, part) in
             join_all(verdicts.into_iter().map(|it| with_status(api, it))).await.into_iter().zip(first_part..)
@@ -148,7 +154,8 @@ impl Call {
                 Verdict::New(body) | Verdict::Repeat(body) => bodies.push(show(&body, count)),
                 Verdict::Merge(merges) => bodies.extend(merges.iter().map(|it| show(it, 0))),
                 Verdict::Wait(reason) => self.reason = reason,
-                Verdict::Short { .. } if self.after_us.is_none() => may_have_income = true,
+                Verdict::NeedsPresent => needs_present = true,
+                Verdict::Short { .. } if self.after_us.is_none() => needs_present = true,
                 refused => refusal = refusal.or(Some(self.error_of(&refused))),
             }
         }
@@ -161,8 +168,7 @@ impl Call {
         } else if payees_paid == self.payees.len() {
             self.outcome = Some(Outcome::Paid { payments: std::mem::take(&mut self.paid) });
         } else {
-            return self.paid.len() == first_part + count
-                || (may_have_income && self.learn_present(api).await);
+            return self.paid.len() == first_part + count || (needs_present && self.learn_present(api).await);
         }
         false
     }
