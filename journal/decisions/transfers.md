@@ -48,3 +48,22 @@ Suppose that two bodies of one key are both accepted, and that the first expires
 **Payouts.** Each part has its own key. If a resumed payout had another order, an unpaid part could name payees whom a paid part had covered. So the nonce of every part is a hash of the whole list, the terms include it, and the first part is paid before the others are made.
 
 **Assets.** An account is an owner and an asset. The founding asset's keys and postings kept their bytes, so the migration only adds two tables. Other assets have webhooks of their own types, since a receiver that knows no assets would take yen for dollars.
+
+## Figures
+
+The aims were 20,000 transfers a second over many wallets, and 5,000 from one merchant. [The manual](../../docs/transfers.md#speed) has the runs, all on an overloaded machine. The first aim was missed in both, and the second in one.
+
+| step | many wallets | one merchant |
+| --- | --- | --- |
+| The first version, with files on disk, at a load of 90 | 1,529 | 833 |
+| A token is judged once for a request, and many owners' coins are read by one statement. Files in memory, at a load of about 80 | 14,203 | 7,433 |
+| The same, with files on disk, at a load of 110 to 140 | 8,123 | 4,559 |
+
+The two changes were not timed apart. The first version used under one core, so it was waiting: a cluster without tokens vouches for no time, and each transfer of a request asked a node twice, one after another.
+PostgreSQL now takes 150 µs for each transfer, mostly in descents of B-trees, and the index 65. So 20,000 a second would need about three cores of it.
+
+The model passes 3,000 seeds. The scenario passed seeds 1 to 5. With the answer of `Reserve` ignored, it paid 4 and 3 keys twice, on seeds 3 and 4. After a kill, a hundred new keys were paid within 3 s, and after a loss of the database within 25 s.
+
+## A test that asked for too much
+
+`a_token_sees_only_its_own_owners_and_a_revoked_one_nothing` once timed out under heavy load, waiting for a receiver to have exactly two deliveries. We did not see the count. From the code, a hook that the index reads from the log before its own request has stored it is refilled, and so may get its first payment twice, which "at least once" allows. The test now counts distinct `webhook-id`s, and still demands no request after the revocation.

@@ -1,5 +1,7 @@
 //! A token sees only its own owners, on every route.
 
+use std::collections::HashSet;
+
 use serde_json::json;
 use tollgate_index_rig::{Behaviour, Receiver};
 use tollgate_payment::Address;
@@ -69,17 +71,21 @@ async fn a_token_sees_only_its_own_owners_and_a_revoked_one_nothing() {
     let waiting = tokio::spawn(IndexApi::answer(waiting));
     credential("revoke shop");
     assert_refused(&own, shop.public(), "401 credential_revoked").await;
+    // A new webhook may be sent its first payment twice, if the index reads it from the log before it has stored it.
+    let told =
+        |it: &Receiver| HashSet::<_>::from_iter(it.accepted().iter().map(|it| it.1["id"].to_string())).len();
+    let requests_before = receiver.requests();
     mint(&cluster, &shop, &[6], b"late").await;
     assert_eq!(describe(waiting.await.unwrap().unwrap()), "401 credential_revoked");
     let is_held = async || {
         let hooks = index.api.get(shop.public(), "webhooks").await.unwrap().to_string();
-        (hooks.contains("no longer valid") && control.accepted().len() == 2).then_some(())
+        (hooks.contains("no longer valid") && told(&control) == 2).then_some(())
     };
     eventually("the revoked token's webhook to be held", is_held).await;
-    assert_eq!(receiver.requests(), 1);
+    assert_eq!((receiver.requests(), told(&receiver)), (requests_before, 1));
 
     index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
-    eventually("the held webhook", async || (receiver.accepted().len() == 2).then_some(())).await;
+    eventually("the held webhook", async || (told(&receiver) == 2).then_some(())).await;
 }
 
 /// A `POST` that follows a redirect becomes a `GET`, and may leave TLS behind.
