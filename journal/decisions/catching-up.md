@@ -2,7 +2,7 @@
 
 - **Decision:** A member that no commit waits for gets old entries at a rate that falls as the leader's load rises. One that the majority needs gets them at once, and stores them before it applies them.
 - **Status:** In use.
-- **Key figure:** In a script in which a member misses 500 entries and its partner then dies, the next entry commits before that member has applied half of them.
+- **Key figure:** When a node returned after 20 s and its partner died, the slowest payment took 2.5 and 3.5 s, against 4.8 and 4.4. **The aim of 2 s is missed, and the pace has shown no gain.**
 - **What lost:** A fixed number of reads in each turn, which was no limit on a busy lane, and acknowledging new entries across a gap.
 
 ## The problem
@@ -16,6 +16,22 @@ Reading the code gave three causes.
 3. **A follower applied each entry before it took the next.** In a profile of such a return its lane was the busiest thread, though the commit needed only its disk.
 
 A fourth showed in a script: a dead partner counted as current for a second, and the other was paced meanwhile.
+
+## Figures
+
+Three nodes with `cores = 2` and three shards, with files in memory and the archive discarded. One node is stopped for 20 s under `retail`, and then goes on. The builds ran side by side on a machine with a load average of 70 to 185,
+so these are probes. The earlier build is 443050a5 or, in the second row, 76829f8f. The later one has other changes too.
+
+| | before | after |
+| --- | --- | --- |
+| A partner is killed at once. One core a node, 28,000 a second: slowest payment, s | 4.8, 4.4 | 2.5, 3.5 |
+| The same on any cores, at 37,000 | 3.5, and 13.1 while the machine was starved | 2.0, and 15.3 beside that run. Alone: 2.4, 3.5 |
+| Nobody is killed. One core a node: the worst second's p99 after the return, ms | 169, 380 | 190, 129 |
+| The same on any cores | 198 | 303. Alone: 296 |
+
+The last two rows are within the noise of their calm seconds, which had a p99 of 30 to 190 ms. Three nodes that share the leading also lack the full leader for which the pace is meant. It needs a zone's return on separate machines.
+
+A node that was only stopped or cut off still takes clients while it catches up. Only one that has restarted waits.
 
 ## Not built: acknowledging across a gap
 
