@@ -36,11 +36,11 @@ Medians over the 18 leaders of 63 two-core machines. **Each column is one run, o
 | MB written a second | 10.7 | 16.5 |
 
 The changes were not measured apart. Nor did priority alone help: in turns on one cluster, a real-time log thread took the median second's p99 from 174 to 167 ms, which is noise. So we credit the flush and the pages.
-Deputies ran on those machines only together with other changes. By arithmetic they take 0.07 of a core and 11 MB a second off a leader at the peak, and add half of that to each follower.
+With deputies, at 500,000 a second, 52 of the 54 nodes each wrote 4.7 to 5.6 MB a second to the stores, on about 0.03 of a core. Without, at 400,000, a leader that kept its place wrote 12.5 on 0.07. Their effect on latency was not measured.
 
 **The price** is that a growing log is written twice: 380 MB more in that run, and then nothing. A restart also reads the log from the disk, and no longer from the cache.
 
-Two probes on a shared machine guided us. On one busy core, a thread that wakes waited 680 µs at the 90th percentile, and 40 with niceness −15. A write of 80 KiB with its sync took 0.31 ms over stamped blocks, and 0.75 ms in a growing file.
+Two probes on a shared machine guided us. On one busy core, a thread that wakes waited 680 µs at the 90th percentile, and 40 with niceness −15. A write of 80 KiB with its sync took 0.31 ms over old blocks, and 0.75 ms in a growing file.
 
 ## What lost
 

@@ -2,7 +2,7 @@
 
 - **Decision:** A leader whose entries wait for the mark before theirs leaves its marks open, and extends them under the same number without waiting for answers.
 - **Status:** In use from format 27.
-- **Key figure:** In a script with an entry in each step and witnesses two steps away, every entry commits as quickly as a lone one. Before, every second entry took a step longer.
+- **Key figure:** In a script with an entry in each step and witnesses two steps away, every entry commits as quickly as a lone one. With closed marks some take longer. It has not been timed with delays between zones.
 - **What lost:** A higher number on condition that the witness holds the last, and extensions that nobody closes. Both spend a coin twice.
 
 ## The problem
@@ -32,6 +32,8 @@ Marks now stay closed while witnesses take 80 ms or more, from where [they gathe
 and with a restart and an old disk (11 million). It finds two histories without either new rule. Only two numbers were searched, and extensions by one or two entries.
 
 `ranks` is unchanged. It assumes that whoever leaves a number has read the mark that is chosen under it. A closed mark extends every chosen one, and has their leader and rank. That step is argued, and not searched.
+
+The simulator excuses a stalled run if two marks of one number and rank differ, and no voter could seal. Two marks of one series now fit that too, so the excuse is slightly wider than it was.
 
 The scripts in `witnessed/overlap.rs` catch three planted bugs: `extend-closed-mark`, `extend-without-hash` and `move-on-from-open-mark`.
 
