@@ -77,6 +77,16 @@ A checkpoint's capture runs on the lane, and copied each part into fresh memory 
 - **That a new kind of message concerns only its readers.** The simulator's processor charged a bundle by its bytes, so for a while its tests of overload passed with no overload.
 - **Logging ordinary writes unscreened** would save a tag and a look-up for each input. But then anybody could fill the log with payments of coins that do not exist.
 
+## Checks
+
+The simulator's usual seeds and attacks passed with all these changes, and it still catches the 16 planted bugs of claims, calls and checksums that we ran. The scenarios `team-leaders` and `relays` passed once each,
+and so did `rolling-upgrade` from deabbc1e on nine small nodes.
+
+One test of [rivals on slow disks](../open-bugs/rivals-on-slow-disks.md) failed meanwhile: seed 3 of its eight took 11.5 s. Of 48 seeds, six passed 10 s, the same six without the new probes, and seven without quiet Claims.
+So we take it for that open bug, which a change of a seed's course can bring into the first eight. We did not find which change did.
+
+The test that a leader proposes no entry which cannot be read now gives its misshapen payment straight to the queue. A leader takes only encoded requests, and drops that one as it reads it.
+
 ## What is left
 
 1. One shard for each team, as the default on small machines. It is the largest gain in the table.
