@@ -96,11 +96,11 @@ optional, and a wrong or stale choice only costs the hops again. The Rust SDK [d
    packet for one or two requests costs a node more than it saves.
 2. **Call `GetLeaders` once a second.** It gives each range's leader, and every node's URL, team by team in the order of the grid. Use only the URLs that are in your own
    list, so that your token goes nowhere else. A client that knows the nodes by other names than their `api_address` cannot route.
-3. **Keep the first of these sets of links that you can fill.** When a link fails, another door stands in, and a leader only if none is left.
+3. **Keep the first of these sets of links that you can fill.** When a link fails, or its door is clearly slower than most, the team's other door stands in. Then comes any other door, and a leader only if none is left.
    - Every door, if there are at most nine.
-   - One door of each team, if there are at most 24 teams and they have followers.
+   - One door of each team, if there are at most 100 teams and they have followers. These links need only half the rate.
    - One door in each column, if there are over nine teams. Follow a diagonal that you draw at random, so that you have most rows too.
 4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node whose team only shares a row or column with the home's, and by 16 for one
-   that shares neither. So a node that is slow, or whose team leads a hot shard, still gets less.
+   that shares neither, or by 2.5 and 4 where teams have followers. So a node that is slow, or whose team leads a hot shard, still gets less.
 
 The first two bytes of the ID are enough to find the home. Under `follow` they are bytes 20 and 21 of the body.

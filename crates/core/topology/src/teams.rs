@@ -10,6 +10,8 @@ use crate::{NodeId, Route};
 
 /// Up to this many hubs link directly, which is a grid of one row.
 const MOST_IN_ONE_ROW: usize = 24;
+/// Teams' leaders are small machines, and are bound by their packets sooner.
+const MOST_LEADERS_IN_ONE_ROW: usize = 16;
 /// A request passes at most one relay of each [`Stage`].
 pub const MOST_RELAYS: u8 = 3;
 
@@ -74,8 +76,8 @@ impl Teams {
     /// Lays out these teams in this order.
     pub fn of(teams: Vec<Team>) -> Self {
         let index = teams.iter().enumerate().flat_map(|(at, team)| team.members().map(move |it| (it, at)));
-        let columns = if teams.len() > MOST_IN_ONE_ROW { grid_columns(teams.len()) } else { teams.len() };
-        Self { index: index.collect(), columns, teams }
+        let row = Self { index: index.collect(), columns: teams.len(), teams };
+        if row.are_many() { row.squared() } else { row }
     }
 
     /// The same teams in rows of about √N, however few they are.
@@ -102,7 +104,7 @@ impl Teams {
 
     /// Whether there are too many hubs to link directly.
     pub fn are_many(&self) -> bool {
-        self.teams.len() > MOST_IN_ONE_ROW
+        self.teams.len() > if self.has_followers() { MOST_LEADERS_IN_ONE_ROW } else { MOST_IN_ONE_ROW }
     }
 
     pub fn team_of(&self, node: NodeId) -> Option<&Team> {
@@ -267,6 +269,7 @@ mod tests {
     fn two_dozen_hubs_link_directly_and_more_prefer_a_full_grid() {
         let columns = [0, 18, 24, 25, 53, 54, 60].map(|nodes| teams(&[], nodes).columns());
         assert_eq!(columns, [1, 18, 24, 5, 8, 6, 6]);
+        assert_eq!([16, 18, 36].map(|count| teams(&shards(count, |_| 0), 3 * count).columns()), [16, 3, 6]);
     }
 
     #[test]

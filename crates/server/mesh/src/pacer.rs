@@ -428,7 +428,7 @@ mod tests {
         for (teams, node, stops) in [
             (teams(54, 1), 0, vec![(Stop::Row, 1), (Stop::Column, 6)]),
             (teams(54, 3), 0, vec![(Stop::Row, 3), (Stop::Column, 18)]),
-            (teams(18, 3), 0, vec![(Stop::Row, 51)]),
+            (teams(16, 3), 0, vec![(Stop::Row, 45)]),
             (teams(18, 3), 1, vec![(Stop::Team, 0)]),
         ] {
             let (mut pacer, timetable, mut now) = on_timetable(&teams, node);
@@ -444,7 +444,7 @@ mod tests {
     #[test]
     fn a_commit_tells_the_team_at_once_and_a_few_other_hubs_if_it_has_missed_their_stop() {
         for (count, stop, told) in
-            [(3, Stop::Team, vec![1]), (3, Stop::Row, vec![3, 1]), (18, Stop::Row, vec![1])]
+            [(3, Stop::Team, vec![1]), (3, Stop::Row, vec![3, 1]), (16, Stop::Row, vec![1])]
         {
             let ((mut pacer, timetable, now), mut taken) = (on_timetable(&teams(count, 3), 0), Vec::new());
             let now = timetable.next(stop, now) + STEP;

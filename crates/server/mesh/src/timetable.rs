@@ -12,6 +12,8 @@ use std::time::Duration;
 use tollgate_topology::{Now, Teams};
 
 pub const BEAT: Duration = Duration::from_millis(7);
+/// A beat with all four stops is longer, which leaves each as much time. See journal/decisions/team-routing.md.
+const LONG_BEAT: Duration = Duration::from_millis(9);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
@@ -44,9 +46,10 @@ impl Timetable {
     /// A stop that the beat lacks counts as its first.
     pub fn next(self, stop: Stop, after: Now) -> Now {
         let nth = self.stops.iter().position(|&it| it == stop).unwrap_or(0);
-        let offset = BEAT * nth as u32 / self.stops.len() as u32;
-        let past = (after + self.ahead + BEAT - offset).as_nanos() % BEAT.as_nanos();
-        after + BEAT - Duration::from_nanos(past as u64)
+        let beat = if self.stops.len() == 4 { LONG_BEAT } else { BEAT };
+        let offset = beat * nth as u32 / self.stops.len() as u32;
+        let past = (after + self.ahead + beat - offset).as_nanos() % beat.as_nanos();
+        after + beat - Duration::from_nanos(past as u64)
     }
 }
 
@@ -99,8 +102,8 @@ mod tests {
             clock.hear(now, reading_us);
             for stop in STOPS.iter().copied() {
                 let next = clock.timetable(STOPS).next(stop, now);
-                assert!(now < next && next <= now + BEAT);
-                assert_eq!(clock.timetable(STOPS).next(stop, next), next + BEAT);
+                assert!(now < next && next <= now + LONG_BEAT);
+                assert_eq!(clock.timetable(STOPS).next(stop, next), next + LONG_BEAT);
             }
         }
     }
