@@ -7,12 +7,18 @@ FROM $BUILDER AS build
 WORKDIR /source
 COPY . .
 ARG TOLLGATE_COMMIT=unknown
-RUN cargo build --locked --profile dist --package tollgate
+# The profile-guided build runs a benchmark, which needs about eight cores. With TUNED=no it is left out.
+ARG TUNED=yes
+RUN if [ "$TUNED" = no ]; then \
+        cargo build --locked --profile dist --package tollgate && cp target/dist/tollgate /tollgate; \
+    else \
+        rustup component add llvm-tools && scripts/build-tuned && cp target/*/dist/tollgate /tollgate; \
+    fi
 
 FROM $BASE
 # S3 needs the public authorities.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /source/target/dist/tollgate /usr/local/bin/
+COPY --from=build /tollgate /usr/local/bin/
 # A data directory is bound to the machine's ID, or else to the host name. An ID in the image would change with each build.
 RUN rm -f /etc/machine-id && install -d -o 740 -g 740 -m 700 /var/lib/tollgate
 USER 740:740
