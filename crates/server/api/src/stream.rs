@@ -43,8 +43,7 @@ struct RequestStream {
     opening: StreamSetup,
     replier: Replier,
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
-    /// Gives the reason once the node is stopping, or the token is no longer valid.
-    lapse: BoxFuture<'static, Status>,
+    next_review: BoxFuture<'static, Option<Status>>,
     intake: Intake,
     refusals: RefusalPace,
     /// The memory of the refusals that wait, as a part of the client's quota for buffers.
@@ -62,16 +61,28 @@ struct RequestStream {
 }
 
 impl StreamSetup {
+    /// Gives the reason why the stream must end, if the node is stopping or the token is no longer valid.
+    fn review_after(&self, wait: Duration) -> BoxFuture<'static, Option<Status>> {
+        let (service, token, stopping) = (self.service.clone(), self.token.clone(), self.stopping.clone());
+        let review = async move {
+            if !wait.is_zero() && stopping.run_until_cancelled(sleep(wait)).await.is_none() {
+                return Some(Status::unavailable("this node is stopping; use another endpoint"));
+            }
+            service.authenticate(token.as_deref()).err().map(Status::from)
+        };
+        when_woken(review).boxed()
+    }
+
     pub fn into_answers(mut self) -> BoxStream<'static, Result<v1::Answers, Status>> {
         let (replier, replies) = Replier::channel();
-        let lapse = when_woken(lapse(self.service.clone(), self.token.take(), self.stopping.clone())).boxed();
+        let next_review = self.review_after(Duration::ZERO);
         let held_bytes = Quota::new(self.limits.stream_bytes);
         let refusal_bytes = self.buffers.split_off();
         let stream = RequestStream {
             opening: self,
             replier,
             replies,
-            lapse,
+            next_review,
             intake: Intake::default(),
             refusals: RefusalPace::default(),
             refusal_bytes,
@@ -87,17 +98,6 @@ impl StreamSetup {
             Ok(stream.next_answers().await?.map(|answers| (answers, stream)))
         })
         .boxed()
-    }
-}
-
-async fn lapse(service: Arc<dyn Service>, token: Option<String>, stopping: CancellationToken) -> Status {
-    loop {
-        if let Err(denied) = service.authenticate(token.as_deref()) {
-            return denied.into();
-        }
-        if stopping.run_until_cancelled(sleep(CREDENTIAL_CHECK_PERIOD)).await.is_none() {
-            return Status::unavailable("this node is stopping; use another endpoint");
-        }
     }
 }
 
@@ -117,7 +117,11 @@ impl RequestStream {
             let mut answers = None;
             tokio::select! {
                 biased;
-                status = &mut self.lapse, if open => self.ending = Some(Err(status)),
+                // It also has the stream look for room again, which may have been freed without any reply.
+                lapse = &mut self.next_review, if open => {
+                    self.ending = lapse.map(Err);
+                    self.next_review = self.opening.review_after(CREDENTIAL_CHECK_PERIOD);
+                }
                 Some(reply) = self.replies.recv() => answers = self.gather(reply),
                 () = async { sleep_until(refusals_due).await }, if self.refusals.delayed() > 0 => {
                     answers = self.pace(Vec::new());
