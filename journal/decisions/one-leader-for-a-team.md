@@ -1,7 +1,7 @@
 # A team's shards follow the leader of its first
 
 - **Decision:** From nine nodes of one lane each, one node of a team leads all its shards. The shards that have the same voters follow the leader of the first of them, the anchor. The planner only spreads anchors' leaders over the zones.
-- **Status:** Built and tested, but **not in use.** 584b5d9c has it, and cbdd6d08 its tests. With [routing through the leaders](team-routing.md) it missed its aims, and once failed its scenario. The waits and the threshold of nine nodes were chosen by reasoning, and have not been tuned on separate machines.
+- **Status:** In use, with [routing through the leaders](team-routing.md). On 63 machines it first [collapsed](#the-collapse), and now holds 500,000 a second. Its waits were chosen by reasoning from logs, and were not tuned.
 - **Key figure:** With syncs delayed by 200 ms, a leader had handed over all its twelve shards after 0.46 s, and no payment failed.
 - **What lost:** Following the node that leads the most shards, following the newest leader, leaving it to the planner, and a fact in the view. All lost on paper, and none was built.
 
@@ -45,25 +45,45 @@ We feared that the quicker measure of slowness was moving leaders about. The log
 
 The simulator's attack `team-leaders` plays the same faults without the directory. It allows 400 ms and no refusal for a handover, and 2 s for an election.
 
-`scale-out` now misses its aim that the busiest node has at most 1.2 times the mean load, when its nodes have two cores: it had 1.68. A leader counts double, so 1.5 is the least that team leaders allow.
+`scale-out` compares teams for its aim of balance, as `tollgate status` does. By nodes it had 1.68, since a leader counts double.
 
-## Why it is not in use
+## The collapse
 
-[The joint measurement](team-routing.md) saved far less CPU than was aimed at. In it, load alone moved no leader in 13 runs of 15, and the other two logged one and two handovers.
+`team-leaders` once failed on a starved machine: after a leader was killed, leaders changed every few seconds, and claims lasted 47 s. Held to one core, it did the same before any fault, with 387 changes of a shard's leader in two minutes.
+Then 63 machines, offered 500,000 a second, accepted 167,000. There were two causes.
 
-**`team-leaders` failed once,** with that routing and on a machine whose load average was over 250. After a leader was killed, the cluster fell behind for good, with elections every few seconds and claims of up to 47 s.
-Eleven other runs found no violation, which does not excuse that one. We have not found the cause, and the rule of this entry is a suspect:
+**A leader took its own load for a slow machine.** The first left 0.4 s after the load began, at 3.6 ms against its follower's 0.7. The successor had the backlog and its own clients too, reached 39 ms, and handed back.
+Each turn was clearly slower than the last, so the memory of earlier leaders never held. The [rules for busy teams](#in-detail) answer that.
 
-- Gathering puts all of a team's work on one survivor just when the backlog is greatest, where scattered shards would share it between two.
-- A shard follows its anchor even while commits are slow. A handover for slowness does not, unless the successor is no slower than the leader.
-- A needless election in the anchor pauses all the team's shards, and not only one.
+**Nothing bounded the open work,** so timers fired on queued requests. With the new rules alone, 63 machines still fell to 320,000. With credit too they held 500,000, at a p50 of 83 and a p99 of 279 ms. Credit alone was not run there.
+
+With both, we ran `team-leaders` again on a hardly optimized build, once for each row.
+
+| | result |
+| --- | --- |
+| two cores, 5,000 a second, more than they carry | Every payment was answered, and the first 80 s had only the intended handover for slowness. **A claim lasted 10.7 s,** amid three restarts. An earlier run at that rate, without credit and less starved, had 5 s. |
+| one core, 3,000 a second | **It still fails.** Leaders hand over every few seconds, each handover takes 2 to 7 s, and claims lasted 33 s. See [the open bug](../open-bugs/aborts-swamp-a-starved-leader.md). |
+
+We had suspected the gathering after an election. In the logs that we read, most shards moved because their anchor had left for slowness, or at the planner's order.
+
+## A leader or a zone that is lost
+
+A busy team's followers stand after 300 ms, and not 450. The scenario `zone-at-peak` kills a leader, freezes another, and silences a zone of 18 nodes.
+One run at 3,600 a second, on a crowded machine and a hardly optimized build, had slowest payments of 0.66, 0.50 and 2.02 s, and 1.29 s at the zone's return. The aims are 0.7, 0.7, 2 and 0.5.
+
+**It has no figures near the peak.** Six runs at 90,000 a second on a quiet machine (de621e41) were each stopped after 170 s, with no violation printed. We suspect the closing checks of several million payments, but kept no logs.
+An earlier one at 12,000, without credit, was overloaded from its start and failed.
+
+## The attack `slow-leader`
+
+It failed 42 of 200 seeds because its limit was older than the witnesses. A successor has two seals chosen before its first append, and each commit ends with a mark. In the seed that we traced, the seals alone took 12 ms, and the limit was missed by 9.
+Half of the seeds now have marks that take no time, and the old limit. The others are allowed four or five marks more. All 200 pass.
 
 ## Next steps
 
-1. Reproduce that failure with a fixed share of the processor, and in the simulator, whose handovers cost no processor time today. Count the log's lines `handing over to the team's leader`.
-2. Try leaving a shard where it is while its commits are slow (`slow_commits_until`), unless the anchor has just been handed over from the same node. Routing must then bear a team with two leaders for longer.
-3. Tune the waits on separate machines, with a tenth of them at half speed. By the rule below, such a leader stays for up to 4 s.
-4. Give `scale-out` an aim for balance that compares teams.
+1. Run `zone-at-peak` to its end near the peak, and time a tenth of the machines at half speed.
+2. Judge a leader by something that its role does not cause, such as stolen time.
+3. Make no handover for slowness while one would take seconds.
 
 ## Not built: shards leaving a team that is slow throughout
 
@@ -86,7 +106,13 @@ A founding node with that shape names the team's leader as the first candidate o
 The node's usual figure is a median over 1.25 s. So the lanes also get the least of the last three spells of 70 ms, when that is clearly worse (`node/src/onset.rs`).
 We took the least, and not the median, because a stall that is over must move nothing.
 
-**The planner** (`planner/team_leaders.rs`) leaves a team's leader alone, unless its zone leads two teams more than the zone of a follower that is fit for all the team's shards.
+**A busy team,** or one whose leader's lane is crowded, has three more rules (`slow_leader.rs`).
+
+- The leader goes only if it is also clearly slower than the median of the other teams' leaders. That holds for the winner of an election too.
+- A new leader stays for 2 s, or for 8 s if both others have led in the last 6 s.
+- A follower that is clearly slower than that median gets the team only after 2 s. The planner gives it none, nor any follower while commits are slow.
+
+**The planner** (`planner/team_leaders.rs`) leaves a team's leader alone, unless its zone leads two teams more than the zone of a follower that is fit for all the team's shards. It allows one more for every nine teams.
 A node that it has chosen for that reason is not chosen again for five minutes, since a weak machine may look well as a follower.
 A shard that moves to a team is copied to that team's leader first, and led by it. A shard on a team that is short of nodes is led by one of the team's own.
 When the planner compares loads, a team's nodes count at their mean. It would otherwise split every leader's shards for being too busy.
