@@ -69,7 +69,15 @@ We had suspected the gathering after an election. In the logs that we read, most
 ## A leader or a zone that is lost
 
 A busy team's followers stand after 300 ms, and not 450. The scenario `zone-at-peak` kills a leader, freezes another, and silences a zone of 18 nodes.
-One run at 3,600 a second, on a crowded machine and a hardly optimized build, had slowest payments of 0.66, 0.50 and 2.02 s, and 1.29 s at the zone's return. The aims are 0.7, 0.7, 2 and 0.5.
+These are the slowest payments, in seconds, of single runs at 3,600 a second, on a crowded machine and a hardly optimized build. Even its calm seconds had a p99 over 100 ms.
+
+| | killed | frozen | the zone | its return |
+| --- | --- | --- | --- | --- |
+| aim | 0.7 | 0.7 | 2 | 0.5 |
+| 7dafc08a | 0.66 | 0.50 | **2.02** | **1.29** |
+| 8171e872 | 0.60 | 0.48 | 0.95 | 0.40 |
+
+Two runs of its light form, on a machine that was starved still more, had no violation but took up to 4.7 s.
 
 **It has no figures near the peak.** Six runs at 90,000 a second on a quiet machine (de621e41) were each stopped after 170 s, with no violation printed. We suspect the closing checks of several million payments, but kept no logs.
 An earlier one at 12,000, without credit, was overloaded from its start and failed.
