@@ -1,7 +1,7 @@
 # Six nodes on one machine: haste, and what limits capacity
 
 - **Decision:** A node that has four or more cores, little to send and no lateness makes its rounds six times shorter, and gathers no signatures.
-- **Status:** In use. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
+- **Status:** In use. Haste often begins late, so the aim of 13 ms is not met reliably. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
 - **Key figure:** At 5,000 a second, rounds that were four and eight times shorter gave a p99 of 13.6 and 9.7 ms, where deabbc1e had 19.8 to 26.4. They took twice the CPU.
 - **What lost:** Shorter rounds alone, entries between rounds, a third lane, a third signature thread, fewer shards, and larger batches of signatures.
 
@@ -27,6 +27,9 @@ A payment with a claim waits for three rounds of up to 4 ms, and for a gap of 1.
 - **We had guessed that shorter rounds would be enough.** Alone they gained nothing, probably because a round was then always near, so replication lost its own turns.
 - We did not find out why one run had 113 ms. This disk [has slow spells](new-blocks.md).
 - Our first version had 13 ms at 1,200 to 1,250 µs. The aim of [three cores](fixed-costs.md) at this rate is now further off: the servers take about eight. We chose the wait, since those cores are idle.
+
+**The rule as it landed met 13 ms in one run of four.** At 61703f3e, for 8 s each, p50 was 7.5, 10.4, 11.5 and 6.4 ms, and p99 18.8, 21.1, 21.9 and 12.0. The seconds with a median under 7 ms had a p99 of 9.7 to 15.3.
+In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. The next step is to go by the present one.
 
 ## In detail: when a node is in haste
 

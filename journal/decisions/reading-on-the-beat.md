@@ -38,6 +38,15 @@ These are single runs of nine local nodes with `cores=2` and TLS, at 50,000 a se
 
 The flat batch came later, with a change by which a connection polls its timers and tokens only when they fire. Neither was measured by itself.
 
+## On 63 machines, and two mistakes
+
+At 52790ed1 and 500,000 a second, a follower's signatures still took 25 µs a payment, and its API 11, on hosts with slower processors. Nine tenths of the first were the library, its copies and the kernel. A follower still sent 2,500 packets a second.
+That build was not compared with one that lacks only this change.
+
+- **One yield does not wait for the other tasks.** The runtime also ends it at every 61st poll, so some streams could be read after the call, and then waited a beat. We found that by reading, when the median payment spent 6.9 ms in admission.
+  83a68b77 yields once more, and reads in parts of 60 payments, not 150. We have not measured it.
+- **A stream relied on its check of the token** to look for room again. Polling that check apart hid it, and a test hung until 61703f3e.
+
 ## Handshakes
 
 Two profiled runs of `gateways` on that crowded machine collapsed, and clients reconnected. A fifth of the API's time was then P-384 arithmetic, although [our keys are P-256](links.md).
