@@ -184,6 +184,7 @@
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
 - [Three listings were taken to be sorted](listings-have-no-order.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
+- [A list of one asset could be minted as another, and two other faults of assets](lists-that-forgot-their-asset.md)
 - [A dump that was loaded after the index's start revived a removed webhook](loaded-dump-revives-a-webhook.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)

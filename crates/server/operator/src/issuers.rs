@@ -12,9 +12,19 @@ use crate::operator::Operator;
 
 const FINISHED_WITHIN: Duration = Duration::from_secs(10);
 
-pub fn list(node: &Operator) -> Issuers {
+fn list(node: &Operator) -> Issuers {
     let rotations = node.view.borrow().rotations.clone();
     Issuers { ledger: node.ledger, rotations: rotations.all, is_unfinished: rotations.is_unfinished }
+}
+
+/// A caller that passes over charters would take the last registered asset's issuer for the ledger's, and might propose to keep it.
+pub fn list_for(node: &Operator, reads_charters: bool) -> Result<Issuers, ApiError> {
+    let issuers = list(node);
+    if reads_charters || issuers.rotations.iter().all(|it| it.appointment.charter.is_none()) {
+        return Ok(issuers);
+    }
+    let why = "the ledger has registered assets or a redeemer. Upgrade this program, which must say so with `charters=true`";
+    Err(ApiError::new(StatusCode::CONFLICT, "has_charters", why))
 }
 
 /// An appointment never changes, so even an old view can judge the one that follows it.

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 
 use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::from_fn;
 use axum::routing::{delete, get, post, put};
@@ -206,8 +206,8 @@ async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Setti
     order(&node, &headers, DirectoryCommand::Configure(read(settings)?)).await
 }
 
-async fn list_issuers(node: ThisNode) -> Json<Issuers> {
-    Json(issuers::list(&node))
+async fn list_issuers(node: ThisNode, RawQuery(query): RawQuery) -> Result<Json<Issuers>> {
+    issuers::list_for(&node, query.is_some_and(|it| it.split('&').any(|it| it == "charters=true"))).map(Json)
 }
 
 async fn rotate(node: ThisNode, headers: HeaderMap, rotation: JsonParam<Rotation>) -> Result {

@@ -39,10 +39,10 @@ pub async fn run(args: Args) -> Result<()> {
     let mut owed = file.plan.owed(&args.connect.client()?).await?;
     let others = BTreeSet::from_iter(owed.extract_if(.., |key, _| key.0 != args.asset).map(|(key, _)| key.0));
     let mut list = BufWriter::new(stdout().lock());
-    // `import` refuses an amount that has a number beside it, since the two may be one.
-    writeln!(list, "regained,unsure,owner,amount")?;
-    for ((_, owner), Owed { amount, unsure, regained }) in &owed {
-        writeln!(list, "{regained},{unsure},{},{amount}", Address(*owner))?;
+    // `import` refuses an amount that has a number beside it, since the two may be one. It also refuses rows of another asset.
+    writeln!(list, "asset,regained,unsure,owner,amount")?;
+    for ((asset, owner), Owed { amount, unsure, regained }) in &owed {
+        writeln!(list, "{asset},{regained},{unsure},{},{amount}", Address(*owner))?;
     }
     list.flush()?;
     let total = |column: fn(&Owed) -> u128| args.asset.show(owed.values().map(column).sum::<u128>());

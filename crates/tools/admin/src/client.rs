@@ -157,7 +157,7 @@ impl Admin {
     }
 
     pub async fn issuers(&self) -> Result<Issuers, Error> {
-        self.fetch(self.request(Method::GET, "/v1/admin/issuers")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/issuers?charters=true")).await
     }
 
     /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated.

@@ -1,6 +1,6 @@
 //! Who could mint when, by the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
@@ -18,35 +18,47 @@ use crate::{Error, Result, Source, Violation};
 #[serde(from = "Stored", into = "Stored")]
 pub struct LastIssuer(BTreeMap<Office, Signed>);
 
-/// An asset, and whether it is redeemed.
-type Office = (Asset, bool);
+/// An asset, and whether it is redeemed. deabbc1e does not say.
+type Office = (Asset, Option<bool>);
 type Signed = (u64, Option<PublicKey>);
 
 #[derive(Serialize, Deserialize)]
+struct Stored {
+    /// It is read only if there is no `last_signers`.
+    #[serde(default)]
+    last_issuer: Option<Summary>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    last_signers: Vec<(Office, Signed)>,
+}
+
+/// All that deabbc1e reads.
+#[derive(Serialize, Deserialize)]
 #[serde(untagged)]
-enum Stored {
-    /// The form of deabbc1e, which is written while there is only the founding asset.
-    OneIssuer(Option<(u64, PublicKey)>),
-    Each(Vec<(Office, Signed)>),
+enum Summary {
+    Latest(u64, PublicKey),
+    /// It cannot read this, and so never takes an export of several assets for one of the founding asset.
+    Assets(BTreeSet<Asset>),
 }
 
 impl From<Stored> for LastIssuer {
-    fn from(stored: Stored) -> Self {
-        Self(match stored {
-            Stored::OneIssuer(last) => {
-                last.map(|(time, it)| ((Asset::FOUNDING, false), (time, Some(it)))).into_iter().collect()
+    fn from(Stored { last_issuer, last_signers }: Stored) -> Self {
+        Self(match last_issuer {
+            Some(Summary::Latest(time, it)) if last_signers.is_empty() => {
+                [((Asset::FOUNDING, None), (time, Some(it)))].into()
             }
-            Stored::Each(each) => each.into_iter().collect(),
+            _ => last_signers.into_iter().collect(),
         })
     }
 }
 
 impl From<LastIssuer> for Stored {
     fn from(LastIssuer(each): LastIssuer) -> Self {
-        match each.keys().all(|(asset, _)| asset.is_founding()) {
-            true => Self::OneIssuer(each.into_values().max().and_then(|(time, it)| Some((time, it?)))),
-            false => Self::Each(each.into_iter().collect()),
-        }
+        let assets = BTreeSet::from_iter(each.keys().map(|(asset, _)| *asset));
+        let last_issuer = match assets.iter().all(Asset::is_founding) {
+            true => each.values().max().and_then(|&(time, it)| Some(Summary::Latest(time, it?))),
+            false => Some(Summary::Assets(assets)),
+        };
+        Self { last_issuer, last_signers: each.into_iter().collect() }
     }
 }
 
@@ -55,7 +67,7 @@ impl LastIssuer {
         if payment.needs_issuer()
             && (payment.terms().issuer.is_some() || !payment.first_asset().is_founding())
         {
-            let office = (payment.first_asset(), payment.kind() == PaymentKind::Redeem);
+            let office = (payment.first_asset(), Some(payment.kind() == PaymentKind::Redeem));
             self.keep_latest((office, (timestamp, payment.terms().issuer)));
         }
     }
@@ -65,12 +77,17 @@ impl LastIssuer {
         *latest = signed.max(*latest);
     }
 
-    /// One of those signers whom these rotations had not appointed, with the asset.
+    /// One of those signers whom these rotations had not appointed to that office, with the asset.
     pub fn unexplained_by(&self, ledger: &Ledger, rotations: &[Rotation]) -> Option<(Asset, PublicKey)> {
-        self.0.iter().find_map(|(&(asset, _), &(timestamp, signer))| {
+        self.0.iter().find_map(|(&(asset, is_redeemed), &(timestamp, signer))| {
             let signer = signer.unwrap_or(ledger.issuer);
             let appointed = Appointment::at(asset, ledger, rotations, timestamp).map(|it| it.info());
-            appointed.is_none_or(|it| signer != it.issuer && signer != it.redeemer).then_some((asset, signer))
+            let is_explained = appointed.is_some_and(|it| match is_redeemed {
+                Some(true) => signer == it.redeemer,
+                Some(false) => signer == it.issuer,
+                None => [it.issuer, it.redeemer].contains(&signer),
+            });
+            (!is_explained).then_some((asset, signer))
         })
     }
 }

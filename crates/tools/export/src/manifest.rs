@@ -111,7 +111,7 @@ pub struct Totals {
     /// The most seconds from a payment's timestamp to its expiry. A restore reads that far back for IDs.
     pub longest_lifetime: Highest,
     /// It leaves out the payments that 1.0.0 has exported.
-    #[serde(default)]
+    #[serde(flatten)]
     pub last_issuer: LastIssuer,
 }
 

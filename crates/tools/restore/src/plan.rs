@@ -199,8 +199,8 @@ impl Plan {
     fn check_rotations(&self, witnessed: u32, mut last: LastIssuer, survivors: &[Survivor]) -> Result<()> {
         survivors.iter().for_each(|it| last.note(&it.payment, it.timestamp));
         let trace = match last.unexplained_by(&self.ledger, &self.rotations) {
-            Some((Asset::FOUNDING, issuer)) => format!("{issuer} has acted as the issuer"),
-            Some((asset, issuer)) => format!("{issuer} has acted as the issuer of {asset}"),
+            Some((Asset::FOUNDING, issuer)) => format!("{issuer} has acted as the issuer or the redeemer"),
+            Some((asset, issuer)) => format!("{issuer} has acted as the issuer or the redeemer of {asset}"),
             None if witnessed as usize > self.rotations.len() => {
                 format!("the witnesses know of number {witnessed}")
             }
@@ -208,7 +208,8 @@ impl Plan {
         };
         bail!(
             "a rotation is lost: {trace}, but no store has {}. Put that file back from a copy of \
-             the archive. Otherwise give --without-lost-rotation, after which {} can mint again",
+             the archive. Otherwise give --without-lost-rotation, after which the keys that it replaced count again, \
+             or the asset that it registered can be registered by {} anew",
             names::rotation(self.epoch, self.rotations.len() as u32 + 1),
             self.issuer()
         )

@@ -52,6 +52,10 @@ async fn an_asset_is_registered_imported_rotated_and_restored() {
         ("owner,currency,amount\nKEY,EUR,500\nKEY,eur,70\n", format!("--asset EUR --issuer-key {minter}"));
     assert_says(import(euros, "").unwrap_err(), "line 2 is in \"EUR\"");
     assert_says(import(&euros.replace("eur", "USD"), &as_issuer).unwrap_err(), "line 3 is in \"USD\"");
+    assert_says(
+        import(&euros.replace("eur", ""), &as_issuer).unwrap_err(),
+        "line 3 is in the founding asset",
+    );
     assert_says(import(euros, &format!("{as_issuer} --decimals 3")).unwrap_err(), "EUR has 2 decimals");
     assert_says(import("KEY,5", "--asset GBP").unwrap_err(), "GBP is not registered");
     assert_says(
@@ -62,7 +66,7 @@ async fn an_asset_is_registered_imported_rotated_and_restored() {
     import("KEY,500", "").unwrap();
     import(euros, &as_issuer).unwrap();
     assert_says(import(euros, &as_issuer).unwrap(), "had minted 2 of them");
-    assert_says(import("KEY,500", "").unwrap(), "had minted 1 of them");
+    assert_says(import("owner,asset,amount\nKEY,,500", "").unwrap(), "had minted 1 of them");
     assert_says(run(&old, "audit", &[]).unwrap(), "minted    500 and 570 EUR");
 
     let feed = run(&old, "feed --until now --json", &[]).unwrap();
@@ -148,6 +152,20 @@ async fn a_reader_that_knows_only_version_1_is_stopped_before_a_later_one() {
         };
         assert_eq!(eventually("the feed's first payment", answer).await, expected);
     }
+}
+
+/// deabbc1e's `proposal rotate --recovery` would propose the last asset's issuer as the ledger's.
+#[tokio::test]
+async fn a_caller_that_knows_of_no_charters_is_not_told_the_issuers() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let url = format!("{}/v1/admin/issuers", cluster.local.node(0).endpoint());
+    let _already_installed = std::sync::Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status = async || Some(http.get(&url).send().await.ok()?.status().as_u16()).filter(|it| *it != 503);
+    assert_eq!(eventually("the issuers", status).await, 200);
+    cluster.register("EUR").await;
+    assert_eq!(eventually("the refusal", status).await, 409);
+    assert_says(run(&cluster, "issuers", &[]).unwrap(), "EUR");
 }
 
 #[tokio::test]

@@ -54,12 +54,14 @@ pub(super) fn check_asset(
     registered: &[AssetInfo],
 ) -> Result<()> {
     let is_other = |named: &str| match asset.is_founding() {
-        true => registered.iter().any(|it| it.asset.code() == named.as_bytes()),
+        true => !named.is_empty() && registered.iter().any(|it| it.asset.code() == named.as_bytes()),
         false => asset.code() != named.as_bytes(),
     };
     if let Some((named, line)) = table.named_assets.iter().filter(|it| is_other(it.0)).min_by_key(|it| it.1) {
+        let named =
+            if named.is_empty() { "the founding asset, having no code".into() } else { format!("{named:?}") };
         bail!(
-            "line {line} is in {named:?}. An import mints one asset, which --asset names, so give each a file of its own"
+            "line {line} is in {named}. An import mints one asset, which --asset names, so give each a file of its own"
         );
     }
     if let Some(AssetInfo { decimals, .. }) =

@@ -31,7 +31,7 @@ pub(super) struct CoinTable {
     pub total: u64,
     /// How many rows have an amount of zero, and so make no coin.
     pub zero_rows: u64,
-    /// What the coins' rows have in a column that names assets, each with its first line.
+    /// What the coins' rows have in a column that names assets, each with its first line. An empty cell names the founding one.
     pub named_assets: BTreeMap<String, usize>,
 }
 
@@ -74,8 +74,9 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
                     total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
                 table.outputs.push(output);
                 table.lines.push(line);
-                for (_, cell) in filled(&row).filter(|(column, _)| asset_columns.contains(column)) {
-                    table.named_assets.entry(cell.to_ascii_uppercase()).or_insert(line);
+                for &column in &asset_columns {
+                    let code = row.get(column).unwrap_or_default().trim().to_ascii_uppercase();
+                    table.named_assets.entry(code).or_insert(line);
                 }
             }
             Err(error) => {

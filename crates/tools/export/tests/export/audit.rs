@@ -211,6 +211,46 @@ async fn each_asset_has_its_own_books_in_an_export_too() {
     );
 }
 
+/// The second rotation replaces the issuer, with a new key or with the redeemer. A mint follows, and then a redemption.
+#[tokio::test]
+async fn an_export_shows_a_lost_rotation_whoever_has_signed_since() {
+    for (asset, minter) in [("", 2), ("", 1), ("EUR", 2), ("EUR", 1)] {
+        let ((mut model, _), asset) = (sound_ledger().await, asset.parse().unwrap());
+        let (ledger, mut rotations) = (model.ledger(), Vec::new());
+        for (number, issuer) in [(1, 0), (2, minter)] {
+            let appointment = Appointment {
+                charter: Some(Charter::new(asset, 0, model.owners[1].public())),
+                ..Appointment::new(number, model.owners[issuer].public(), ledger.issuer)
+            };
+            let rotation = Issuer::from(&model.issuer).appoint(&LEDGER, appointment);
+            rotations.push(Rotation { since_us: Some(model.now), ..rotation });
+        }
+        let outputs = vec![model.output(9).of(asset)];
+        let mint = accept_from(&mut model, minter, Draft::mint(0, outputs));
+        accept_from(&mut model, 1, Draft::redeem(vec![mint.spend(0)], Vec::new()));
+        model.upload_all().await;
+        let exported = model.exporter().await.export_now().await.unwrap().totals;
+        let stored: tollgate_export::Totals =
+            serde_json::from_str(&serde_json::to_string(&exported).unwrap()).unwrap();
+        assert_eq!(stored, exported);
+        assert_eq!(stored.last_issuer.unexplained_by(&ledger, &rotations), None);
+        let trace = stored.last_issuer.unexplained_by(&ledger, &rotations[..1]);
+        assert_eq!(trace, Some((asset, model.owners[minter].public())));
+
+        #[derive(serde::Deserialize)]
+        struct Released {
+            last_issuer: Option<(u64, tollgate_payment::PublicKey)>,
+        }
+        let released = serde_json::from_str::<Released>(&serde_json::to_string(&exported).unwrap());
+        let latest = released.ok().map(|it| it.last_issuer.unwrap().1);
+        assert_eq!(
+            latest,
+            asset.is_founding().then(|| model.owners[1].public()),
+            "deabbc1e reads only one asset"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_coin_that_is_spent_as_another_asset_is_found() {
     let (mut model, euros) = ledger_with_euros().await;

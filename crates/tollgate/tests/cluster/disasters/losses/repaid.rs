@@ -77,10 +77,10 @@ async fn no_coin_pays_twice_and_the_list_repays_only_what_is_gone() {
     // Carol's 250 are in Erin's 300, Dave has his 100 back for his change of 50, and Frank is paid.
     let rows = [(&carol, "0,250", 0), (&dave, "50,0", 0), (&erin, "0,0", 300)];
     let mut rows = rows.map(|(key, others, amount)| {
-        (key.public(), format!("{others},{},{amount}\n", Address(key.public())))
+        (key.public(), format!(",{others},{},{amount}\n", Address(key.public())))
     });
     rows.sort();
-    assert_eq!(list, format!("regained,unsure,owner,amount\n{}", rows.map(|it| it.1).concat()));
+    assert_eq!(list, format!("asset,regained,unsure,owner,amount\n{}", rows.map(|it| it.1).concat()));
 
     fs::write(new.local.dir().join("owed.csv"), list).unwrap();
     // Minting would wait up to five minutes for a rung that the restore cannot have lost.
@@ -88,4 +88,6 @@ async fn no_coin_pays_twice_and_the_list_repays_only_what_is_gone() {
         let import = tollgate(&new, &format!("import owed.csv --check{flags}")).output().unwrap();
         assert!(import.status.success(), "{import:?}");
     }
+    let as_euros = tollgate(&new, "import owed.csv --check --asset EUR").output().unwrap();
+    assert_says(String::from_utf8(as_euros.stderr).unwrap(), "is in the founding asset");
 }
