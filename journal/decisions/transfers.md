@@ -67,3 +67,5 @@ The model passes 3,000 seeds. The scenario passed seeds 1 to 5. With the answer 
 ## A test that asked for too much
 
 `a_token_sees_only_its_own_owners_and_a_revoked_one_nothing` once timed out under heavy load, waiting for a receiver to have exactly two deliveries. We did not see the count. From the code, a hook that the index reads from the log before its own request has stored it is refilled, and so may get its first payment twice, which "at least once" allows. The test now counts distinct `webhook-id`s, and still demands no request after the revocation.
+
+The race stays. `take_pages` could spare the refill if the database still had the record's proposal. But a database that was put back to that moment has the proposal too, while the hook was confirmed long ago. It would then lose deliveries, which is worse than a repeat.

@@ -447,7 +447,7 @@
 - [A token could fill the ledger with small coins](token-fills-ledger.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
 - [A power cut in a node's very first write later costs it every replica](torn-first-write.md)
-- [A payout began without the money, and three other faults of transfers](transfers-under-test.md)
+- [A payout began without the money, and four other faults of transfers](transfers-under-test.md)
 - [Shards dropped their records into copies of the archive](trimming-into-copies.md)
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
 - [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)

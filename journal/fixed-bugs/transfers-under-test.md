@@ -1,4 +1,4 @@
-# A payout began without the money, and three other faults of transfers
+# A payout began without the money, and four other faults of transfers
 
 - **Found by:** a tester (a model) who had written none of them.
 - **Outcome:** Fixed. No release had them. No key paid twice at a true index.
@@ -10,6 +10,7 @@
 | A key that had refunded a part said `paid` to a call for all that is left. | Those are other terms, told apart by the nonce. | `refunds_at_once_never_exceed_their_sale` |
 | With a `max_lifetime_s` of 20, the index's reservations were too far ahead, so `wallet refund` hardly ever got a live body. Four of six runs of the test failed. | A reservation may always live a minute. Ten of ten runs then took 47 to 55 s. | `a_refund_that_is_lost_for_good_is_made_again` |
 | Given two bodies for one payee by a mock index, Python, Go and TypeScript signed both and paid twice. Rust had the same code. | No SDK signs an answer whose bodies overlap. Across answers, the index is still trusted. | Each SDK's test of `sdk/transfer-vectors.json` |
+| If a restore lost a sale and kept its refund, a repeat of that refund got `no_such_sale`. | If the ledger lacks the sale, the key's own payment answers. Only a key that can have none is refused. | `a_refund_stays_paid_if_only_its_sale_is_lost` |
 
 Two rules for refunds had lost their tests when they moved from Python into the index: the wait after a restore, and the refusal after a cover. Both now have one there.
 
@@ -30,4 +31,3 @@ We tried no wrong clock, and no restore under load.
 ## Seen, and left
 
 - A new index can log `may lack transfers that expire at 0` before its first read. It goes on at once.
-- By reading: a restore can lose a sale and keep its refund. A repeat of that refund then gets `no_such_sale`, and not `paid`.

@@ -29,11 +29,11 @@ struct Disaster {
 
 impl Disaster {
     async fn strike() -> Self {
-        Self::strike_after(async |_| {}).await
+        Self::strike_after(async |_, _| {}).await
     }
 
-    /// `look` runs when the old cluster has accepted everything.
-    async fn strike_after(look: impl AsyncFnOnce(&TestCluster)) -> Self {
+    /// `look` runs when the old cluster has accepted everything, and is given the mint that will be lost.
+    async fn strike_after(look: impl AsyncFnOnce(&TestCluster, &SignedPayment)) -> Self {
         let mut old = TestCluster::start_as(spec(1)).await;
         let (shards, stores) = (old.shards().await, old.local.archive_dirs());
         let early = old.coin_on(&shards[0], &old.alice).await;
@@ -46,7 +46,7 @@ impl Disaster {
         old.accept_all(&[parent.clone(), orphan.clone()]).await;
         let late = old.coin_on(&shards[1], &old.alice).await;
         wait_until_archived(&stores).await;
-        look(&old).await;
+        look(&old, &parent).await;
         old.local.kill_all();
         for store in stores {
             fs::remove_file(segment(&store, 1)).unwrap();

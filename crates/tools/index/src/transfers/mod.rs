@@ -37,7 +37,7 @@ pub(crate) struct Order {
     pub key: TransferKey,
     pub nonce: u64,
     pub reference: Vec<u8>,
-    /// They add up to less than 2^63, and none is the owner.
+    /// They add up to less than 2^63, and none is the owner. An order without any only asks which payment has its key.
     pub payees: Vec<Output>,
     pub refund: Option<Refund>,
     /// How much the later parts of its payout will take, and how many they are.
@@ -72,6 +72,8 @@ pub(crate) enum Verdict {
         balance: u128,
     },
     KeyReused,
+    /// The order has no payees, and its key has neither a payment nor a live body.
+    Unused,
     /// The index began from an export, and so cannot know.
     BeforeStart,
     ExceedsSale {

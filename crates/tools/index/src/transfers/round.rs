@@ -43,7 +43,7 @@ pub(super) async fn decide(
     for (position, (order, key)) in orders.iter().zip(&keys).enumerate() {
         let if_alike = |terms, sent, verdict| {
             let alike = Terms::new(order.nonce, &order.reference, order.payees_of(sent)) == terms;
-            if alike { verdict } else { Verdict::KeyReused }
+            if alike || order.payees.is_empty() { verdict } else { Verdict::KeyReused }
         };
         verdicts.push(if reached.0 < order.needed.0 {
             Verdict::Wait("the index has yet to reach the ledger's epoch")
@@ -63,6 +63,8 @@ pub(super) async fn decide(
             Verdict::NeedsPresent
         } else if reached.1 < order.needed.1 {
             Verdict::Wait("the index has yet to reach the present")
+        } else if order.payees.is_empty() {
+            Verdict::Unused
         } else if !wanted_keys.insert(key) {
             Verdict::Wait("another request has this key")
         } else {

@@ -18,7 +18,7 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     let folder = tempfile::tempdir().unwrap();
     let both = [server.url(), folder.path().join("index").display().to_string()];
     let flags = [&LOOPBACK[..], &["--readers", "3"]].concat();
-    let disaster = Disaster::strike_after(async |old| {
+    let disaster = Disaster::strike_after(async |old, _| {
         let (index, alice) = (index_on(old, 0, &both, &flags), old.alice.public());
         assert_eq!(balance(&index, alice).await, 1120);
         index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
@@ -68,7 +68,7 @@ async fn a_database_from_before_the_restore_is_rewound_alone() {
     };
     let (sound, folder) = (Disk::empty(false).await.unwrap(), tempfile::tempdir().unwrap());
     let beside = |name: &str| [sound.location(), folder.path().join(name).display().to_string()];
-    let disaster = Disaster::strike_after(async |old| _ = read_all(old, &beside("old")).await).await;
+    let disaster = Disaster::strike_after(async |old, _| _ = read_all(old, &beside("old")).await).await;
     let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
     read_all(&new, &beside("other")).await;
     sound
@@ -82,7 +82,7 @@ async fn a_database_from_before_the_restore_is_rewound_alone() {
 async fn a_transfer_that_was_lost_or_stalled_pays_once_whoever_sends_it_again() {
     let (disk, payee) = (Disk::empty(false).await.unwrap(), crate::support::new_key().public());
     let mut old_bodies = Vec::new();
-    let disaster = Disaster::strike_after(async |old| {
+    let disaster = Disaster::strike_after(async |old, _| {
         let index = index_on(old, 0, &[disk.location()], &[]);
         for key in ["lost", "stalled"] {
             old_bodies
@@ -112,4 +112,51 @@ async fn a_transfer_that_was_lost_or_stalled_pays_once_whoever_sends_it_again() 
     let refund =
         json!({ "from": Address(payee), "key": "back", "refund": { "payment": sale["payments"][0] } });
     assert_eq!(index.api.transfer(&refund).await.unwrap()["state"], "wait");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refund_stays_paid_if_only_its_sale_is_lost() {
+    let (disk, shop) = (Disk::empty(false).await.unwrap(), crate::support::new_key());
+    let (mut refund, mut paid) = (json!(null), json!(null));
+    let disaster = Disaster::strike_after(async |old, parent| {
+        let (index, shards) = (index_on(old, 0, &[disk.location()], &[]), old.shards().await);
+        let float = Draft::mint(0, vec![to(&shop, 10); 100]);
+        let sale = Draft { outputs: vec![to(&shop, 1000)], ..old.draft(&[parent.payment().spend(1)]) };
+        let [float, sale] = [float, sale].map(|it| old.sign(&with_home(&shards[1], it)));
+        old.accept_all(&[float, sale.clone()]).await;
+        // The index chooses the body, which must neither be on the shard that loses its end nor spend the sale's coin.
+        for key in 0.. {
+            let terms = json!({ "payment": sale.id(), "amount": "5" });
+            refund = json!({ "from": Address(shop.public()), "key": key.to_string(), "refund": terms });
+            let body = bodies_in(&result_of(&index.api, &refund).await).remove(0);
+            if !shards[0].range.contains(&body.id()) && body.inputs().all(|it| it.amount.get() == 10) {
+                assert!(submit(old, &shop, &body).await);
+                paid = json!({ "state": "paid", "payments": [body.id()] });
+                break;
+            }
+        }
+        wait_until_archived(&old.local.archive_dirs()).await;
+    })
+    .await;
+    let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
+    let index = index_on(&new, 0, &[disk.location()], &[]);
+    assert_eq!(balance(&index, shop.public()).await, 995);
+    assert_eq!(result_of(&index.api, &refund).await, paid);
+
+    let ask_with = async |field: &str, value: serde_json::Value| {
+        let mut other = refund.clone();
+        other["refund"][field] = value;
+        result_of(&index.api, &other).await
+    };
+    assert_eq!(ask_with("address", json!(Address(new.alice.public()))).await, paid);
+    for (field, value) in [
+        ("address", json!(Address(new.issuer.public()))),
+        ("amount", json!("6")),
+        ("amount", json!(null)),
+        ("payment", json!("07".repeat(32))),
+    ] {
+        assert_eq!(ask_with(field, value).await["error"]["code"], "key_reused", "{field}");
+    }
+    refund["key"] = "unused".into();
+    assert_eq!(result_of(&index.api, &refund).await["error"]["code"], "no_such_sale");
 }

@@ -42,6 +42,8 @@ pub(super) struct Call {
     nonce: u64,
     refund: Option<Refund>,
     sale: Option<transfers::Refund>,
+    /// The ledger lacked the sale at the last look. A restore may have lost it, and kept this key's refund.
+    lacks_sale: bool,
     /// A time of the ledger from after the call began.
     after_us: Option<u64>,
     /// Of the first parts.
@@ -68,6 +70,7 @@ impl Call {
             reference: Vec::new(),
             refund,
             sale: None,
+            lacks_sale: false,
             after_us: after.map(|it| it.0).filter(|it| *it > 0),
             paid: Vec::new(),
             outcome: None,
@@ -109,8 +112,8 @@ impl Call {
                 self.refuse(error);
             }
             // Refunds that were made without the index count too, and a restore may have lost some that can be sent again.
-            needed_us = end_us(access.last_lost_expiry);
-            if self.sale.is_none() || !self.learn_present(api).await {
+            needed_us = self.sale.map_or(0, |_| end_us(access.last_lost_expiry));
+            if (self.sale.is_none() && !self.lacks_sale) || !self.learn_present(api).await {
                 return Vec::new();
             }
         }
@@ -132,11 +135,18 @@ impl Call {
                 opened_us,
             }
         };
+        if self.lacks_sale {
+            return vec![order((0, &[]))];
+        }
         parts.take(if self.paid.is_empty() { 1 } else { PARTS_AT_ONCE }).map(order).collect()
     }
 
     /// Takes the verdicts on its orders. Returns whether it has further orders at once.
     pub async fn take(&mut self, api: &Api, verdicts: Vec<Verdict>) -> bool {
+        if let (true, Some(refund), [verdict]) = (self.lacks_sale, self.refund, &verdicts[..]) {
+            self.answer_by_key(api, refund, verdict).await;
+            return false;
+        }
         let (first_part, mut bodies, mut refusal) = (self.paid.len(), Vec::new(), None);
         let (mut payees_paid, mut needs_present) = (self.payees.len().min(first_part * PART_PAYEES), false);
         let count = verdicts.len();
@@ -173,6 +183,28 @@ impl Call {
         false
     }
 
+    /// Without the sale, only the key's own payment can say whom the refund paid, and how much.
+    async fn answer_by_key(&mut self, api: &Api, refund: Refund, verdict: &Verdict) {
+        match verdict {
+            Verdict::Paid(id) => {
+                let Ok(FoundPayment::Accepted { signed, .. }) = api.client.payment(*id).await else { return };
+                let Account { owner, asset } = self.account;
+                let wanted = signed.payment().outputs().find(|it| it.owner != owner).map(|paid| {
+                    let payee = refund.address.map_or(paid.owner, |it| it.0);
+                    Output::new(payee, refund.amount.unwrap_or(paid.amount)).of(asset)
+                });
+                if Terms::new(self.nonce, &self.reference, wanted) == Terms::of(signed.payment()) {
+                    self.outcome = Some(Outcome::Paid { payments: vec![*id] });
+                } else {
+                    self.refuse(self.error_of(&Verdict::KeyReused));
+                }
+            }
+            Verdict::Repeat(_) => self.reason = "this key has a body that may yet be accepted",
+            Verdict::Wait(reason) => self.reason = reason,
+            refused => self.refuse(self.error_of(refused)),
+        }
+    }
+
     fn error_of(&self, verdict: &Verdict) -> ApiError {
         let asset = self.account.asset;
         match verdict {
@@ -183,6 +215,10 @@ impl Call {
                 "refund_exceeds_sale",
                 format!("{} of that payment is left to refund", asset.show(left)),
             ),
+            Verdict::Unused => {
+                conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
+                    .at_field("refund.payment")
+            }
             Verdict::BeforeStart => conflict(
                 "before_start",
                 "this index began from an export, and lacks that payment's refunds or the keys of the last 30 days",
@@ -207,14 +243,15 @@ impl Call {
         if self.sale.is_some() {
             return Ok(());
         }
+        self.lacks_sale = false;
         let Ok(found) = api.client.payment(refund.payment).await else { return Ok(()) };
         let Account { owner, asset } = self.account;
-        let no_sale = || {
-            conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
-                .at_field("refund.payment")
+        let FoundPayment::Accepted { signed, timestamp_us } = found else {
+            self.lacks_sale = true;
+            return Ok(());
         };
-        let FoundPayment::Accepted { signed, timestamp_us } = found else { return Err(no_sale()) };
-        let sale = Amount::new(signed.payment().paid_to(owner, asset)).ok_or_else(no_sale)?;
+        let sale = Amount::new(signed.payment().paid_to(owner, asset))
+            .ok_or_else(|| self.error_of(&Verdict::Unused))?;
         if timestamp_us <= covered_until_us(access) {
             return Err(conflict(
                 "refund_unknown",
