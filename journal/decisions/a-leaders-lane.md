@@ -83,7 +83,7 @@ The simulator's usual seeds and attacks passed with all these changes, and it st
 and so did `rolling-upgrade` from deabbc1e on nine small nodes.
 
 One test of [rivals on slow disks](../open-bugs/rivals-on-slow-disks.md) failed meanwhile: seed 3 of its eight took 11.5 s. Of 48 seeds, six passed 10 s, the same six without the new probes, and seven without quiet Claims.
-So we take it for that open bug, which a change of a seed's course can bring into the first eight. We did not find which change did.
+So we take it for that open bug, which a change of a seed's course can bring into the first eight. We did not find which change did. The cause of that seed is [now fixed](../open-bugs/rivals-on-slow-disks.md#favourites-that-gave-up-too-soon).
 
 The test that a leader proposes no entry which cannot be read now gives its misshapen payment straight to the queue. A leader takes only encoded requests, and drops that one as it reads it.
 

@@ -86,7 +86,7 @@ That last rule works as follows.
 7. A dry run also reports whether the shard's log is slow. If one is, the attempt is given time to finish, or each would waste its turn. Its
    claims are resolved only after 3 s, counted from its own grant, as long as its validator **renews** them every 100 ms. After 700 ms without a renewal, the
    validator is taken for dead. That time also ends with its ticket, and a ticket that joins a claim which is already 3 s old gets none. At its deadline the client is told to retry, but the attempt goes on for up
-   to 3 s more. In return, a shard whose log has hung for 1.5 s refuses dry runs.
+   to 3 s more, and [2 s beyond that](../open-bugs/rivals-on-slow-disks.md#favourites-that-gave-up-too-soon) while its shards answer. In return, a shard whose log has hung for 1.5 s refuses dry runs.
 8. On a slow log, an attempt that gives way also **withdraws** its Claims that are still waiting, since each would hold a coin for two writes. Its dry run then waits for
    up to 2 s, and not 200 ms.
 9. On a slow log, the most senior attempt that has asked for a coin is its **favourite**, for as long as it renews. The others give way to it at once and stay in their dry runs,

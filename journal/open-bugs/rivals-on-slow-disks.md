@@ -1,7 +1,7 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Partly fixed.
-- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks` show [the latest fix](#copies-at-a-new-leader).
+- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks` show [one fix](#copies-at-a-new-leader), and `the_first_seeds_of_rings_are_decided_in_time_around_a_death` [the latest](#favourites-that-gave-up-too-soon).
 - **Cost:** While its own node or its witnesses are very slow, a validator begins each payment of several coins with a dry run, which takes two hops.
 - **Still open:** If a node dies while a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, a few valid payments that are contested or resent take over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
@@ -107,3 +107,26 @@ see `cautious_copies_of_a_lone_payment_are_not_reported_as_a_contest`. Each cell
 | and that count mended | 6.8, 7.8, 4.9 | 10.4, 11.6, 6.9 |
 
 So `slow-250` keeps every promise, as it did before, and **`slow-400` still breaks P10.**
+
+## Favourites that gave up too soon
+
+We traced the five of 48 seeds in which a ring was late, and all had one cause. A favourite waited for a coin, in four of them because the election had stranded its holder. Its Claim was at last queued behind the holder's Release.
+But its 6 s ran out before that entry was applied, in three seeds by 60 ms or less. So it was aborted with all its coins in hand, and the ring paid for an Abort, a Release and another Claim.
+
+Such an attempt now has `TIME_FOR_LAST_WRITE`, 2 s more, for as long as all its shards answer. Its Claims may wait for a rival no longer than before, and the shards resolve its claims as early as before. No rule of safety has changed.
+
+These are `rings.rs` with syncs of 400 ms and a death. A ring counts as one payment.
+
+| seeds | code | late seeds | seeds over 10.2 s | late payments | longest, s |
+| --- | --- | --- | --- | --- | --- |
+| 48 | 0c7db5f5 | 6 | 5 | 17 of 43,260 | 12.5 |
+| 48 | with the fix | 1 | 0 | 11 of 43,276 | 10.1 |
+| 200 | 0c7db5f5 | 33 | 20 | 130 of 179,964 | 32.3 |
+| 200 | with the fix | 13 | 4 | 107 of 180,089 | 15.2 |
+
+The fix has not run on real processes. Three causes are left.
+
+- **The election and four writes.** Nine seeds are late by at most 0.14 s. In the one that we traced, the election took 4.2 s, and an Abort, a Release, a Claim and the Commit took the rest. Such lone payments are late together, so they are most of the count.
+- **A floor that rises between a dry run and its Commit,** in seeds 98, 129 and 137. The simulator's clocks differ by many minutes, so one validator's Abort raises the floor above all the tickets of another. That one learns of it only when it has logged its Claims.
+  A dry run could tell it of the next floor. Seeds 98 and 129 were not late before the fix, which changed their course.
+- **A junior's Claim that is logged in vain,** in seed 141. One of its Claims was refused while the other was in a log, and the senior waited for the Abort and the Release.

@@ -95,6 +95,8 @@ pub const LONGEST_WAIT_IN_LINE: Duration = Duration::from_millis(1500);
 pub const STATUS_DEADLINE: Duration = Duration::from_secs(30);
 /// An attempt whose dry run met a slow log may go on for this long after its client has been told to retry.
 pub const TIME_TO_FINISH: Duration = Duration::from_secs(3);
+/// It then waits for no rival. But while its shards answer, it has this much longer for the writes that are already in their logs.
+pub const TIME_FOR_LAST_WRITE: Duration = Duration::from_secs(2);
 /// A shard is told to stop waiting this long before the deadline, so that the client learns what it waited for.
 pub const TIME_FOR_REPLY: Duration = Duration::from_millis(300);
 /// A request to a shard is sent again if it has had no final reply for this long.
@@ -174,6 +176,10 @@ const _: () = {
     assert!(
         ms(REQUEST_DEADLINE) + ms(TIME_TO_FINISH) + ms(RESOLVE_AFTER) < ms(CLAIM_LIMIT),
         "even an attempt's last claim must be resolved within the promised time"
+    );
+    assert!(
+        ms(TIME_FOR_LAST_WRITE) < ms(RESOLVE_AFTER),
+        "an attempt must not wait for a write for longer than its last claim may last"
     );
 
     assert!(5 * heartbeat <= ms(CLOCK_READING_LIFE), "a few lost heartbeats must not stop ledger time");

@@ -8,7 +8,9 @@ use tollgate_flow::{Cause, Closures, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
 use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE, VERY_SLOW_WRITE};
+use tollgate_topology::timeouts::{
+    RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE, TIME_FOR_LAST_WRITE, VERY_SLOW_WRITE,
+};
 use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
@@ -590,8 +592,10 @@ impl Validator {
                 .count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded && task.tag.is_some()));
             match &task.work {
                 // An attempt that outwaited an election could be granted a claim too late for that to end in time.
+                // Any other stays for a Claim that was logged in its last moments: to undo that would cost its rivals two writes.
                 TaskKind::Submit(attempt)
-                    if task.may_finish(now, self.tuning.deadline) && reason != RetryReason::NoMajority =>
+                    if task.may_finish(now, self.tuning.deadline + TIME_FOR_LAST_WRITE)
+                        && reason != RetryReason::NoMajority =>
                 {
                     reached("validator: an attempt went on after its deadline");
                     if let Some(tag) = task.tag.take() {
@@ -664,6 +668,33 @@ mod tests {
     #[test]
     fn a_payment_that_waits_only_for_its_own_copy_blames_no_rival() {
         assert_eq!(reason_at_the_deadline(ShardReply::ParkedBehindCopy), Some(RetryReason::Overloaded));
+    }
+
+    /// How long an attempt lasts whose Claim is never granted, at a slow shard that answers for this long.
+    fn life_of_a_slowed_attempt(answers_for: Duration) -> Duration {
+        let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+        let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
+        let payment = Draft::repeatable_transfer(vec![coin], vec![output]).seal().unwrap();
+        let (mut validator, mut now) = (beside_one_shard(), Now::ZERO);
+        validator.ask(now, 1, ClientId(1), ClientRequest::Submit(payment));
+        let obstacle = tollgate_ledger::Obstacle::Contested;
+        reply_to_all(&mut validator, now, ShardReply::Refused { input: 0, obstacle });
+        reply_to_all(&mut validator, now, ShardReply::GrantedSlowly);
+        while validator.tasks() > 0 {
+            now += RENEW_INTERVAL;
+            if now <= answers_for {
+                validator.shard_client.heard(now, GroupId::shard(0, 0));
+            }
+            validator.tick(now);
+        }
+        now
+    }
+
+    #[test]
+    fn a_slowed_attempt_stays_for_its_last_write_only_while_its_shards_answer() {
+        let finish = REQUEST_DEADLINE + tollgate_topology::timeouts::TIME_TO_FINISH;
+        let lives = [REQUEST_DEADLINE, Duration::MAX].map(life_of_a_slowed_attempt);
+        assert_eq!(lives, [finish, finish + TIME_FOR_LAST_WRITE]);
     }
 
     #[test]
