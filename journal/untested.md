@@ -29,6 +29,11 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A locker's log takes values of any size, and a page does not count rival bids. Six racing appends of 3 MiB would make a page that no client reads. The index's records are far smaller. | `archive/src/locker_log.rs` |
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
+| On the full ledger, spools that drain at full speed lower goodput, and the stores get over a thousand reads a second. | [entry](decisions/where-the-time-goes.md#the-other-runs-on-the-full-ledger) |
+| `team-leaders` breaks the 10 s when its nine nodes share one or two cores. `zone-at-peak` has no figures near the peak, where six runs did not end within 170 s. | [entry](decisions/one-leader-for-a-team.md) |
+| The attack `dead-validator` missed its limit on time in 9 of 200 seeds at e3b943fd, none of them among the tests' eight. It has not been counted since leaders probe a silent home. | [entry](decisions/a-leaders-lane.md) |
+| A node that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
+| `statement.csv` and some of the wallet's refusals do not name their asset. | [entry](fixed-bugs/lists-that-forgot-their-asset.md) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |

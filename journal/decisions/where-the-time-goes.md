@@ -1,5 +1,108 @@
 # Where the time goes on separate machines
 
+- **Decision:** Team leaders stay, with credit. Next come fewer shards for a team, routes for small clients, and less work for a follower.
+- **Status:** The target is **missed.** The full ledger has now run with witnesses and two stores, once.
+- **Key figure:** With 4 billion coins on 126 machines, `gateways` at 500,000 a second had a p50 of 186 ms and a p99 of 1,262. With a zone down, about 250,000 a second were accepted.
+- **What lost:** Team leaders without credit, shorter beats, real-time priorities, pinned lanes and cores that never sleep.
+
+## The table
+
+This is 30 s of `gateways` at 500,000 a second on the full ledger, with every zone up: 108 nodes and 18 witnesses of two cores, at 0d39af9c. Each store was a MinIO on twelve four-core machines, and six eight-core machines made the load.
+**Two things were worse than they need be.** That build split shards at 4 million coins until we changed the setting, which left 819 shards, and not about 216. The stores were still minutes behind with the import.
+
+| | measured | the limit | how the limit is counted |
+| --- | --- | --- | --- |
+| The typical payment | 186 ms | 19 ms | 14 one-way trips of 1 ms, and four syncs of 1.2 |
+| The slowest 1% | over 1,262 ms | the same | |
+| The servers' CPU for a payment | 186 µs | 18 µs | [each step's necessary work](../../docs/performance.md#the-roofline), in large, warm batches |
+| Payments a second | 500,000, with little to spare | about 9 million | 216 cores, three quarters usable, at 18 µs; the network is left out |
+
+| ms in each phase, from the traces | typical | slowest 1% |
+| --- | --- | --- |
+| client, API and retries | 36 | **1,200** |
+| admission and signatures | 8 | 9 |
+| validator, which includes waiting for credit | 2 | **393** |
+| the claim's hops | 16 | 53 |
+| the claim's queue, sync, replication and marks | 21 | 61 |
+| the commit's hops, and the reply's | **63** | 80 |
+| the commit's queue, sync, replication and marks | 40 | 62 |
+
+A stream of payments has no end, so the machines are ranked by each figure. Cells give the median machine, the one at 90% and the last.
+
+| cores, of two | 37 leaders | 71 followers |
+| --- | --- | --- |
+| computing, in Tollgate's threads | 0.90, 0.96, 1.02 | 0.84, 1.00, 1.20 |
+| of that, the lane | **0.65,** 0.68, 0.70 | 0.35, 0.45, 0.59 |
+| of that, signatures | 0.04, 0.12, 0.27 | 0.18, 0.28, 0.39 |
+| sending and receiving: the tunnel, and the kernel's own threads | **0.58,** 0.62, 0.70 | 0.37, 0.49, 0.55 |
+| taken by the host | 0.11, 0.28, 0.39 | 0.23, **0.97, 1.12** |
+| idle | 0.41, 0.57, 0.60 | 0.46, 0.63, 0.98 |
+| the share of time in which the lane waited for a core | 0.28, 0.33, 0.37 | 0.20, 0.28, 0.37 |
+| the share of time in which the disk was busy | 0.08, 0.10, 0.19 | 0.10, 0.18, 0.25 |
+| mean ms from a payment's arrival there to its ack | 151, 194, 207 | 178, 203, 258 |
+
+Threads' times are from `schedstat`, and the machines' from `/proc/stat` and `/proc/diskstats`. The second kind of work is whatever the machine did outside Tollgate, and profiles show nearly all of it to be the network.
+
+**Why the last were last.** The machines were busy, and the disks were not.
+
+- A leader's lane ran or waited for a core 93% of the time. So it granted no more credit, and 968,218 requests were told `overloaded`. The slowest payments are those that were refused and sent again.
+- The slowest tenth of the nodes took half as many payments again as the quicker half, and lost 0.38 of a core to their hosts against 0.25. But they were only 60 ms slower, so no single machine makes the tail.
+- The lane is so full because of its shards, and because small clients do not route. On the same hosts, with 200 million coins in 108 shards, the lane took 0.49, p50 was 107 ms and p99 545.
+  `retail`, whose clients route, had 124 and 422 ms on the full ledger, and its commit's hops took 29 ms.
+
+## The other runs on the full ledger
+
+The first load machine had imported its part after 328 s, and the last after 369. A node then took 3.8 to 4.0 GiB. No answer was wrong. **The ledger was not audited,** since we ended the audit after the zone had been killed.
+
+| in this order, at 500,000 a second | accepted | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| `gateways`, while the import's spools drained at full speed | 481,000 | 266 | unanswered |
+| `gateways`, six minutes later: the table | all | 186 | 1,262 |
+| `retail`, with both stores frozen for the middle ten seconds | all | 124 | 422 |
+| **`gateways`, with a zone killed after five seconds** | **about 250,000 after the kill** | 20,054 | unanswered |
+
+- **Draining spools lowers goodput,** which it must not. Frozen stores changed nothing that we could see.
+- The stores never caught up. With no load, each of their machines used over a core on small requests. Under load the nodes made 1,340 requests a second, of which 1,120 were reads. We have not found who reads.
+  Nodes also logged copies of sealed files to a store that "had no sound copy", and the horizon stood still for minutes.
+- With a zone down, leaders had 1.57 busy cores and followers 1.43. Leaders took clients, and handshakes took 0.04 of a core on every node. Our control with 200 million coins was cut off by its own time limit.
+- `status` printed a line for each of the 819 shards that lacked a replica.
+
+## How the changes added up on 63 machines
+
+Each cell is one run of `retail` with two real stores, as p50 / p99 in ms, and µs a payment. Only a row's cells shared their hosts.
+
+| hosts, and rate | the grid of nodes | team leaders |
+| --- | --- | --- |
+| noisy, 500,000 | 443050a5: 101 / 602, 100 | 76829f8f: **167,000 accepted** |
+| the same, 300,000 | 72 / 219, 127 | 75 / 4,080, 127 |
+| others, 500,000 | | with steady leaders and batches: **320,000 accepted** |
+| the same, 400,000 | deabbc1e: 88 / 317, 117 | 86 / 408, 98; with one shard for each team, 68 / 324, 94 |
+| the same, 500,000 | deabbc1e: 98 / 696, 103 | 52790ed1, **with credit:** 83 / 279, 89 |
+
+In the row of 400,000, a starved load machine raised every cell. The other three had 80 / 260, 72 / 220 and 61 / 177. [The performance page](../../docs/performance.md#63-small-machines) has the finished build's turns.
+
+On 126 machines with 200 million coins and one shard for each team (05112681), `retail` had 73 / 383 at 500,000 a second. The four load machines that kept to their plans had 55 to 76 / 118 to 146.
+**A million a second were accepted** for 12 s, at 127 / 635 and 93 µs. Followers were then fuller than leaders.
+
+## A machine is full at three quarters
+
+Five ways of scheduling took turns of three seconds at 350,000 a second. Cells give the median second's p50 / p99.
+
+| as it is | an idle-priority loop on both cores | the lane on a core of its own | `SCHED_FIFO` for the log | and for the lane |
+| --- | --- | --- | --- | --- |
+| 59 / 174 | **91 / 338** | 60 / 287 | 59 / 167 | 57 / 166 |
+
+We had guessed that a lane waits because a halted virtual core is slow to wake, so that the loop would help. It hurt badly, though it took only idle time. No machine was ever more than 1.7 cores busy.
+We infer that the host's work for packets and flushes comes out of the same two cores, but have not measured the host. Only less work helps.
+
+## What stands in the way
+
+1. **Shards.** Run the full ledger again with the present `split_coins`, and stores that have caught up. Then let a team's shards share their entries' fixed costs.
+2. **Small clients do not route,** so nearly all their payments pass two more leaders. They are the target's workload.
+3. **With a zone down, one follower has a team's clients.** Signatures take 19 to 26 µs a payment on these machines, and the API 11.
+4. **Packets.** A leader sends over 3,000 a second, and each takes about 80 µs outside Tollgate. A follower sends most of its 2,000 to clients.
+5. **The hosts.** A tenth of the followers lose about half their processor, and keep too many clients. Load machines are starved too, so compare their figures with each other.
+
 ## The questions
 
 We wrote each down before borrowing its cluster.
