@@ -11,6 +11,13 @@ use crate::{NodeId, Route};
 /// Up to this many hubs link directly, which is a grid of one row.
 const MOST_IN_ONE_ROW: usize = 24;
 
+fn most_in_one_row() -> usize {
+    static MOST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+        std::env::var("TG_ONE_ROW").map_or(MOST_IN_ONE_ROW, |it| it.parse().unwrap())
+    });
+    *MOST
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Team {
     /// The member that leads the most shards.
@@ -64,7 +71,7 @@ impl Teams {
     /// Lays out these teams in this order.
     pub fn of(teams: Vec<Team>) -> Self {
         let index = teams.iter().enumerate().flat_map(|(at, team)| team.members().map(move |it| (it, at)));
-        let columns = if teams.len() > MOST_IN_ONE_ROW { grid_columns(teams.len()) } else { teams.len() };
+        let columns = if teams.len() > most_in_one_row() { grid_columns(teams.len()) } else { teams.len() };
         Self { index: index.collect(), columns, teams }
     }
 
@@ -92,7 +99,7 @@ impl Teams {
 
     /// Whether there are too many hubs to link directly.
     pub fn are_many(&self) -> bool {
-        self.teams.len() > MOST_IN_ONE_ROW
+        self.teams.len() > most_in_one_row()
     }
 
     pub fn team_of(&self, node: NodeId) -> Option<&Team> {

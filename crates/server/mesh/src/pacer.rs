@@ -225,6 +225,7 @@ impl Pacer {
     fn may_hurry_replies(&self, now: Now) -> bool {
         match &self.departures {
             // Grants that have missed their stop can still be in this beat's entries, if they need no corner.
+            Some(Departures { timetable, .. }) if timetable.trial.hurry != 1 => timetable.trial.hurry == 2,
             Some(Departures { timetable, .. }) => {
                 self.seat.stops() == [Stop::Row; 2]
                     && timetable.next(Stop::Entries, now) < timetable.next(Stop::Row, now)

@@ -22,7 +22,7 @@ const FORGET_OVER_S: f64 = 4.0;
 /// A client has a link to every [door](Team::doors) if there are no more than this. So few teams use no relays, so their columns mean nothing.
 const FEW: usize = 9;
 /// Up to this many teams with followers link directly, and a client has a link to each.
-const MOST_TEAMS: usize = 24;
+const MOST_TEAMS: usize = 48;
 /// What an endpoint's cost is multiplied by, for each number of hops between its team and the home's.
 const HOP_FACTORS: [f64; 3] = [1.0, 4.0, 16.0];
 
