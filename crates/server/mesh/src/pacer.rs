@@ -213,20 +213,25 @@ impl Pacer {
         }
     }
 
-    /// Takes the outboxes of replication ahead of their round, and a leader's replies to its followers. That round pays for them, so
-    /// they cannot put it off. After a commit it may take those of all requests too.
+    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off. After a commit it
+    /// takes a leader's replies to its followers too, and perhaps those of all requests.
     pub fn take_replication(&mut self, now: Now, taken: &mut Taken) {
         let takes_all = self.has_committed && self.may_hurry_replies(now);
+        // On the beat, other replies soon ride with the next entries.
+        let takes_teams = self.has_committed || self.departures.is_none();
         self.take(taken, |seat, node, class, _| {
-            class == Class::Replication || class == Class::Request && (takes_all || seat.leads(node))
+            class == Class::Replication
+                || class == Class::Request && (takes_all || takes_teams && seat.leads(node))
         });
     }
 
     fn may_hurry_replies(&self, now: Now) -> bool {
         match &self.departures {
-            // Grants that have missed their stop can still be in this beat's entries, if they need no corner.
+            // Grants that have missed their stop can still be in this beat's entries, if they need no corner. That takes a second
+            // packet for each hub and member, which a hub with many links cannot afford.
             Some(Departures { timetable, .. }) => {
                 self.seat.stops() == [Stop::Row; 2]
+                    && self.packet_cost * 2 * (self.seat.teams.columns() as u32 + 1) <= BEAT
                     && timetable.next(Stop::Entries, now) < timetable.next(Stop::Row, now)
             }
             // A round that is paced by its turns or entries has packets to spare.
@@ -415,11 +420,15 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_tells_the_team_at_once_and_other_hubs_if_it_has_missed_their_stop() {
-        for (stop, told) in [(Stop::Team, vec![1]), (Stop::Row, vec![3, 1])] {
-            let ((mut pacer, timetable, now), mut taken) = (on_timetable(&teams(3, 3), 0), Vec::new());
+    fn a_commit_tells_the_team_at_once_and_a_few_other_hubs_if_it_has_missed_their_stop() {
+        for (count, stop, told) in
+            [(3, Stop::Team, vec![1]), (3, Stop::Row, vec![3, 1]), (18, Stop::Row, vec![1])]
+        {
+            let ((mut pacer, timetable, now), mut taken) = (on_timetable(&teams(count, 3), 0), Vec::new());
             let now = timetable.next(stop, now) + STEP;
             [1, 3].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
+            pacer.take_replication(now, &mut taken);
+            assert_eq!(taken, []);
             pacer.note_commit();
             pacer.take_replication(now, &mut taken);
             assert_eq!(Vec::from_iter(taken.iter().map(|(_, node)| node.0)), told);
