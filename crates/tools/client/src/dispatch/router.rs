@@ -16,13 +16,15 @@ use crate::leaders::{GridPlace, Layout, Leaders, Team};
 
 /// A client routes once it makes so many calls a second for each link that this takes, and stops at half as many.
 const CALLS_PER_LINK_PER_S: f64 = 1500.0;
+/// A link to a team is worth it at this share of that rate. It spares two leaders the relaying, and they have the least time.
+const TEAM_LINK_SHARE: f64 = 0.5;
 const MEASURE_OVER: Duration = Duration::from_millis(250);
 /// The measured rate falls only with this time constant, so that a stall does not change a client's links.
 const FORGET_OVER_S: f64 = 4.0;
 /// A client has a link to every [door](Team::doors) if there are no more than this. So few teams use no relays, so their columns mean nothing.
 const FEW: usize = 9;
-/// Up to this many teams with followers link directly, and a client has a link to each.
-const MOST_TEAMS: usize = 24;
+/// A client has a link to each team with followers, if there are no more than this.
+const MOST_TEAMS: usize = 100;
 /// What an endpoint's cost is multiplied by, for each number of hops between its team and the home's.
 const HOP_FACTORS: [f64; 3] = [1.0, 4.0, 16.0];
 /// The same where teams have followers. One that stands in for its mate has twice the load, and must be able to pass some on.
@@ -64,7 +66,7 @@ impl Router {
             return None;
         }
         let layout = self
-            .can_fill(self.unrouted.1)
+            .can_fill(self.unrouted.1, 1.0)
             .then(|| self.leaders.get_or_insert_with(|| Leaders::follow(endpoints)).layout());
         self.adopt(layout, endpoints)
     }
@@ -81,9 +83,9 @@ impl Router {
         true
     }
 
-    fn can_fill(&self, links: usize) -> bool {
+    fn can_fill(&self, links: usize, share: f64) -> bool {
         let has_them = self.routing.as_ref().is_some_and(|it| links <= it.links.max(self.unrouted.1));
-        self.calls_per_s >= if has_them { 0.5 } else { 1.0 } * CALLS_PER_LINK_PER_S * links as f64
+        self.calls_per_s >= if has_them { 0.5 } else { 1.0 } * share * CALLS_PER_LINK_PER_S * links as f64
     }
 
     fn adopt(&mut self, layout: Option<Arc<Layout>>, endpoints: &[Endpoint]) -> Option<Preference> {
@@ -112,15 +114,13 @@ impl Router {
             return None;
         }
         let choices = [
-            (teams <= FEW && doors <= FEW).then_some(doors),
-            (teams <= MOST_TEAMS && teams < layout.nodes).then_some(teams),
-            (teams > FEW).then_some(layout.columns),
+            (teams <= FEW && doors <= FEW).then_some((doors, 1.0)),
+            (teams <= MOST_TEAMS && teams < layout.nodes).then_some((teams, TEAM_LINK_SHARE)),
+            (teams > FEW).then_some((layout.columns, 1.0)),
         ];
-        choices
-            .into_iter()
-            .flatten()
-            .map(|it| it.max(usual).min(doors))
-            .find(|&it| it > 0 && self.can_fill(it))
+        let mut choices =
+            choices.into_iter().flatten().map(|(links, share)| (links.max(usual).min(doors), share));
+        choices.find(|&(links, share)| links > 0 && self.can_fill(links, share)).map(|(links, _)| links)
     }
 }
 
@@ -283,7 +283,8 @@ mod tests {
             (3, 5e3, 3, 0),
             (18, 1e5, 18, 0),
             (20, 1e4, 5, 1),
-            (72, 1e5, 9, 1),
+            (72, 2e4, 9, 1),
+            (72, 1e5, 72, 0),
         ] {
             let (endpoints, layout) = teams(count, 3, |team| team % 3);
             let mut clients = vec![0; endpoints.len()];
