@@ -21,6 +21,13 @@ pub enum Stage {
     LastHub,
 }
 
+fn most_in_one_row() -> usize {
+    static MOST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+        std::env::var("TG_ONE_ROW").map_or(MOST_IN_ONE_ROW, |it| it.parse().unwrap())
+    });
+    *MOST
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Team {
     /// The member that leads the most shards.
@@ -74,7 +81,7 @@ impl Teams {
     /// Lays out these teams in this order.
     pub fn of(teams: Vec<Team>) -> Self {
         let index = teams.iter().enumerate().flat_map(|(at, team)| team.members().map(move |it| (it, at)));
-        let columns = if teams.len() > MOST_IN_ONE_ROW { grid_columns(teams.len()) } else { teams.len() };
+        let columns = if teams.len() > most_in_one_row() { grid_columns(teams.len()) } else { teams.len() };
         Self { index: index.collect(), columns, teams }
     }
 
@@ -102,7 +109,7 @@ impl Teams {
 
     /// Whether there are too many hubs to link directly.
     pub fn are_many(&self) -> bool {
-        self.teams.len() > MOST_IN_ONE_ROW
+        self.teams.len() > most_in_one_row()
     }
 
     pub fn team_of(&self, node: NodeId) -> Option<&Team> {

@@ -151,7 +151,10 @@ impl Hub {
     pub fn review_beat(&self) {
         let (table, now) = (self.peer_table(), self.now());
         let timetable = Stop::all_for(&table.teams).filter(|_| self.load.is_busy());
-        self.pacer.lock().keep_to(now, timetable.map(|stops| self.clock.timetable(stops)));
+        self.pacer.lock().keep_to(
+            now,
+            timetable.map(|stops| self.clock.timetable(stops)).filter(|it| it.trial.periods_us[0] > 0),
+        );
     }
 
     pub fn set_teams(&self, teams: Teams, has_long_paths: bool) {

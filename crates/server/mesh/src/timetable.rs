@@ -38,15 +38,48 @@ pub struct Timetable {
     /// How far the common clock is ahead of the node's.
     ahead: Duration,
     stops: &'static [Stop],
+    pub trial: Trial,
+}
+
+/// A trial only. `TG_TRIALS` lists forms of the beat, which take turns of `TG_SLOT_S` seconds by the wall clock.
+#[derive(Debug, Clone, Copy)]
+pub struct Trial {
+    /// The periods of the team's stop, of the row's and column's, and of entries. With 0 there is no beat.
+    pub periods_us: [u64; 3],
+    pub gap_us: u64,
+    /// Grants leave at a commit: never, if they have missed their stop, or always.
+    pub hurry: u64,
+}
+
+impl Trial {
+    pub fn now() -> Self {
+        static ALL: std::sync::LazyLock<(u64, Vec<Trial>)> = std::sync::LazyLock::new(|| {
+            let text = std::env::var("TG_TRIALS").unwrap_or("7000,7000,7000,2333,1".into());
+            let trial = |text: &str| {
+                let n = Vec::from_iter(text.split(',').map(|it| it.parse::<u64>().unwrap()));
+                Trial { periods_us: [n[0], n[1], n[2]], gap_us: n[3], hurry: n[4] }
+            };
+            let slot = std::env::var("TG_SLOT_S").map_or(2, |it| it.parse().unwrap());
+            (slot, text.split('/').map(trial).collect())
+        });
+        let second = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        ALL.1[(second / ALL.0) as usize % ALL.1.len()]
+    }
 }
 
 impl Timetable {
     /// A stop that the beat lacks counts as its first.
     pub fn next(self, stop: Stop, after: Now) -> Now {
         let nth = self.stops.iter().position(|&it| it == stop).unwrap_or(0);
-        let offset = BEAT * nth as u32 / self.stops.len() as u32;
-        let past = (after + self.ahead + BEAT - offset).as_nanos() % BEAT.as_nanos();
-        after + BEAT - Duration::from_nanos(past as u64)
+        let which = match stop {
+            Stop::Team => 0,
+            Stop::Row | Stop::Column => 1,
+            Stop::Entries => 2,
+        };
+        let beat = Duration::from_micros(self.trial.periods_us[which]);
+        let offset = Duration::from_micros(self.trial.gap_us) * nth as u32;
+        let past = (after + self.ahead + 100 * beat - offset).as_nanos() % beat.as_nanos();
+        after + beat - Duration::from_nanos(past as u64)
     }
 }
 
@@ -67,7 +100,7 @@ impl CommonClock {
     }
 
     pub fn timetable(&self, stops: &'static [Stop]) -> Timetable {
-        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)), stops }
+        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)), stops, trial: Trial::now() }
     }
 }
 
