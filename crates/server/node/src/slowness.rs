@@ -59,11 +59,15 @@ pub fn measure(
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
     let (mut is_starved, mut bad_link, started) = (false, BadLinkMemory::default(), Instant::now());
+    let (stays, mut windows) = (std::env::var("TG_STAY").is_ok(), 0);
     let state = |own: OwnSlowness| {
         let is_loaded = mesh.is_busy() || Slowness(meters.lane_wait_us.load(Relaxed)) >= CROWDED.into();
         mesh.set_slowness(own.stated);
-        lanes
-            .set_slowness(OwnSlowness { of_busy_leaders: is_loaded.then(|| mesh.slowness_of_hubs()), ..own });
+        lanes.set_slowness(OwnSlowness {
+            of_busy_leaders: is_loaded
+                .then(|| if stays { Slowness(10_000_000) } else { mesh.slowness_of_hubs() }),
+            ..own
+        });
     };
     let (mut usual, mut watch) = (None, None);
     loop {
@@ -111,6 +115,22 @@ pub fn measure(
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         let lane_us = meters.lane_wait_us.load(Relaxed);
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");
+        windows += 1;
+        if windows % 2 == 0 && mesh.is_busy() {
+            let (sleep_us, hub, hubs_us) =
+                (sleeper.as_micros() as u64, mesh.has_followers(), mesh.slowness_of_hubs().0);
+            tracing::info!(
+                hub,
+                sleep_us,
+                late_us,
+                sync_us,
+                stated_us = slowness.0,
+                hubs_us,
+                lane_us,
+                is_starved,
+                "W"
+            );
+        }
         meters.is_starved.store(is_starved, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
         let own = OwnSlowness {
