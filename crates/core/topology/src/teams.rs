@@ -95,6 +95,10 @@ impl Teams {
         &self.teams
     }
 
+    pub fn set_columns(&mut self, columns: usize) {
+        self.columns = columns;
+    }
+
     pub fn columns(&self) -> usize {
         self.columns.max(1)
     }

@@ -149,6 +149,18 @@ impl Hub {
 
     /// Takes up the beat or leaves it, and follows the common clock.
     pub fn review_beat(&self) {
+        let (columns, mut current) = (crate::timetable::Trial::now().columns, self.peer_table.lock());
+        let columns = if columns == 0 {
+            current.teams_of_view.columns()
+        } else {
+            columns.min(current.teams.teams().len().max(1))
+        };
+        if current.teams.columns() != columns {
+            let table = Arc::make_mut(&mut current);
+            Arc::make_mut(&mut table.teams).set_columns(columns);
+            self.seat_own_hub(table);
+        }
+        drop(current);
         let (table, now) = (self.peer_table(), self.now());
         let timetable = Stop::all_for(&table.teams).filter(|_| self.load.is_busy());
         self.pacer.lock().keep_to(

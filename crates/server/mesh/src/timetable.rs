@@ -49,15 +49,22 @@ pub struct Trial {
     pub gap_us: u64,
     /// Grants leave at a commit: never, if they have missed their stop, or always.
     pub hurry: u64,
+    /// The width of the grid of teams, or 0 for the usual.
+    pub columns: usize,
 }
 
 impl Trial {
     pub fn now() -> Self {
         static ALL: std::sync::LazyLock<(u64, Vec<Trial>)> = std::sync::LazyLock::new(|| {
-            let text = std::env::var("TG_TRIALS").unwrap_or("7000,7000,7000,2333,1".into());
+            let text = std::env::var("TG_TRIALS").unwrap_or("7000,7000,7000,0,1".into());
             let trial = |text: &str| {
                 let n = Vec::from_iter(text.split(',').map(|it| it.parse::<u64>().unwrap()));
-                Trial { periods_us: [n[0], n[1], n[2]], gap_us: n[3], hurry: n[4] }
+                Trial {
+                    periods_us: [n[0], n[1], n[2]],
+                    gap_us: n[3],
+                    hurry: n[4],
+                    columns: n.get(5).map_or(0, |&it| it as usize),
+                }
             };
             let slot = std::env::var("TG_SLOT_S").map_or(2, |it| it.parse().unwrap());
             (slot, text.split('/').map(trial).collect())
@@ -77,7 +84,11 @@ impl Timetable {
             Stop::Entries => 2,
         };
         let beat = Duration::from_micros(self.trial.periods_us[which]);
-        let offset = Duration::from_micros(self.trial.gap_us) * nth as u32;
+        let offset = if self.trial.gap_us == 0 {
+            beat / self.stops.len() as u32
+        } else {
+            Duration::from_micros(self.trial.gap_us)
+        } * nth as u32;
         let past = (after + self.ahead + 100 * beat - offset).as_nanos() % beat.as_nanos();
         after + beat - Duration::from_nanos(past as u64)
     }
