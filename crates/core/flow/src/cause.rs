@@ -10,7 +10,7 @@ pub enum Cause {
     Flood,
     /// It waited in the queue for as long as any request may.
     Expired,
-    /// It belonged to a flood, and needed a shard that is under pressure.
+    /// It waited too long in the line for a shard whose leader is busy, or would have.
     Pressure,
     /// It waited too long in the line for a shard whose writes are slow, or would have.
     SlowShard,

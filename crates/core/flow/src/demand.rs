@@ -9,9 +9,9 @@ const FEW_REQUESTS: u64 = 500;
 /// A stream is charged at most this many times the cost of what it is served, so that a backlog can drain.
 const MAX_SURCHARGE: u64 = 4;
 
-/// Decaying counts of the requests of a stream, or of a whole node.
+/// Decaying counts of the requests of a stream.
 #[derive(Default)]
-pub struct Demand {
+pub(crate) struct Demand {
     offered: u64,
     served: u64,
     halved_at: Duration,
@@ -29,15 +29,6 @@ impl Demand {
 
     pub fn serve(&mut self, requests: usize) {
         self.served += requests as u64;
-    }
-
-    /// The number of recent requests that each of `streams` streams is entitled to, even as a flood.
-    pub fn minimum_share(&self, streams: usize) -> u64 {
-        self.served / streams as u64 / MAX_SURCHARGE
-    }
-
-    pub(crate) fn served(&self) -> u64 {
-        self.served
     }
 
     pub(crate) fn unserve(&mut self, requests: u64) {

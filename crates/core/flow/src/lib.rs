@@ -5,14 +5,17 @@
 //! 1. [`Intake`] says how fast its stream is read.
 //! 2. A payment waits in its [`StreamQueue`], which refuses it if that takes too long.
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
-//! 4. A payment for a congested shard waits in that shard's [`Line`], unless [`Closures`] say that it would wait in vain.
+//! 4. [`Credit`] says how many calls a shard may have open, which is few once its leader reports [`Busyness`]. A payment that finds
+//!    no room waits in that shard's [`Line`], unless [`Closures`] say that it would wait in vain.
 //! 5. If it was refused, [`RefusalPace`] says when its client hears that.
 //!
 //! Between nodes, a [`LinkQueue`] says what a congested link carries next. Wherever parties share bounded room, [`Holdings`] says
 //! who may have more, and who loses first.
 
+mod busyness;
 mod cause;
 mod closures;
+mod credit;
 mod demand;
 mod fair_queue;
 mod holdings;
@@ -23,9 +26,10 @@ mod refusal_pace;
 mod shared_rate;
 mod stream_queue;
 
+pub use busyness::Busyness;
 pub use cause::{Cause, Refusals};
 pub use closures::{ClosedTo, Closure, Closures};
-pub use demand::Demand;
+pub use credit::{Credit, Limit, Replies, STANDING_DELAY, UsualWrite};
 pub use fair_queue::FairQueue;
 pub use holdings::Holdings;
 pub use intake::Intake;
@@ -34,3 +38,10 @@ pub use link_queue::{LinkQueue, LinkTraffic};
 pub use refusal_pace::RefusalPace;
 pub use shared_rate::SharedRate;
 pub use stream_queue::{Served, StreamQueue, TaggedRequest, cost};
+
+/// SCRATCH
+pub fn knob(index: usize, default: u64) -> u64 {
+    static KNOBS: std::sync::OnceLock<Vec<Option<u64>>> = std::sync::OnceLock::new();
+    let read = || std::env::var("CREDIT").unwrap_or_default().split(',').map(|it| it.parse().ok()).collect();
+    KNOBS.get_or_init(read).get(index).copied().flatten().unwrap_or(default)
+}

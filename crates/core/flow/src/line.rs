@@ -13,6 +13,8 @@ use crate::FairQueue;
 
 /// What a call to the shard costs in the fair queue. A turn is then four calls, since a slow shard may have room for few more.
 const CALL_COST: u64 = 4 << 10;
+/// A client may always have this many payments in a line, so that chance does not cut off a modest one.
+const LEAST_SHARE: usize = 4;
 
 /// A payment's expiry, and then a number that counts arrivals.
 type Place = (Expiry, u64);
@@ -54,10 +56,21 @@ impl<T> Line<T> {
         });
     }
 
-    /// Suppose that only `room` payments will get their turn in time. For each client that has more than an equal share of those
+    /// Suppose that only `room` payments will get their turn in time. For each client that has more than a fair share of those
     /// waiting, this gives the expiry from which its further payments would wait in vain.
     pub fn cutoffs(&self, room: usize) -> impl Iterator<Item = (ClientId, Expiry)> {
-        let share = room / self.clients.len().max(1);
+        let mut lengths = Vec::from_iter(self.clients.waiting().map(|own| own.payments.len()));
+        lengths.sort_unstable();
+        // What a client leaves of its share goes to those that want more.
+        let (mut left, mut share) = (room, room);
+        for (served, length) in lengths.iter().enumerate() {
+            share = left / (lengths.len() - served);
+            if *length > share {
+                break;
+            }
+            left -= length;
+        }
+        let share = share.max(LEAST_SHARE);
         self.clients.waiting().filter_map(move |own| Some((own.client, own.payments.keys().nth(share)?.0)))
     }
 
@@ -90,7 +103,7 @@ mod tests {
     #[test]
     fn a_flood_of_early_expiries_neither_delays_nor_cuts_off_another_client() {
         let line = line_of((0..1000).map(|number| (1, number / 100)).chain([(2, 99)]));
-        assert_eq!(Vec::from_iter(line.cutoffs(500)), [(ClientId(1), Expiry(2))]);
+        assert_eq!(Vec::from_iter(line.cutoffs(500)), [(ClientId(1), Expiry(4))]);
         assert_eq!(drain(line)[4], 1000);
     }
 }

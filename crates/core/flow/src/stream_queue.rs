@@ -10,7 +10,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration, vec};
 use bytes::Bytes;
 use tollgate_payment::{ClientRequest, Header};
 
-use crate::{Cause, Demand};
+use crate::{Cause, demand::Demand};
 
 /// No payment waits for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ const MOST_CREDIBLE_PERCENT: u64 = 600;
 const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 /// A stream is a flood for this long after each refusal.
 const FLOOD_LASTS: Duration = Duration::from_millis(250);
-/// Only a flood that offers this much of what it is served gives way to backpressure.
+/// Refusals after the queue make a flood only of a stream that offers this much of what it is served.
 const HEAVY_PERCENT: u64 = 133;
 /// A P-256 signature cannot join a batch, so a byte of a proof may cost this many others.
 const PROOF_BYTE_COST: u64 = 12;
@@ -121,14 +121,5 @@ impl StreamQueue {
 
     pub fn is_flood(&self, now: Duration) -> bool {
         now < self.flood.end
-    }
-
-    /// Whether the request that `arrived` then, and the payments behind it, are refused if they need a shard that signals
-    /// backpressure. Those from before the flood are not, since they have waited too long for a refusal to be prompt.
-    pub fn is_sheddable(&self, now: Duration, arrived: Duration, minimum_share: u64) -> bool {
-        self.is_flood(now)
-            && self.payments.front().map_or(arrived, |(next, _)| arrived.min(*next)) >= self.flood.start
-            && self.demand.percent() > HEAVY_PERCENT
-            && self.demand.served() >= minimum_share
     }
 }

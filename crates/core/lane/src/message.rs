@@ -31,7 +31,7 @@ pub enum LaneMessage {
         group: GroupId,
         to: Requester,
         replies: Vec<(u64, ShardReply)>,
-        /// Backpressure: work for shards is leaving the sender's lane no time for its own clients.
+        /// The sender's lane is [busy](tollgate_flow::Busyness).
         has_backpressure: bool,
     },
     /// Asks who leads the shard that has this group's first prefix.

@@ -32,6 +32,11 @@ impl Caution {
         }
     }
 
+    /// A team's follower has time to spare even when its cluster has none.
+    pub fn note_busy_leader(&mut self, now: Now) {
+        self.busy_until = now + LOG_SLOW_FOR;
+    }
+
     pub fn note_tick(&mut self, now: Now) {
         if self.ticked_at.replace(now).is_some_and(|at| now >= at + LATE_TICK) {
             self.busy_until = now + LOG_SLOW_FOR;

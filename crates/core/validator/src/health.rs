@@ -1,4 +1,4 @@
-//! A validator's failure detector and congestion detector for one shard.
+//! A validator's failure detector for one shard, beside its [`Credit`] there.
 //!
 //! One slow request says little. Silence from the whole shard means that its leader may be dead or cut off from
 //! this node. If nearly all writes are slow, there is a standing queue somewhere on the way. Writes that the
@@ -7,31 +7,16 @@
 
 use std::time::Duration;
 
-use tollgate_payment::RetryReason;
+use tollgate_flow::{Credit, Limit, Replies, STANDING_DELAY, UsualWrite};
 use tollgate_topology::timeouts::{
     DETOUR_AFTER, DETOUR_TRIAL, DOWN_AFTER, QUIET_FOR, RAFT_TICK, SUSPECT_AFTER, UNREACHABLE_AFTER,
 };
 use tollgate_topology::{NodeId, Now};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
-/// A period is slow if three writes in four took longer than this.
-const STANDING_DELAY: Duration = Duration::from_millis(150);
 const _: () = assert!(QUIET_FOR.as_millis() + RAFT_TICK.as_millis() < STANDING_DELAY.as_millis());
-const PERIOD: Duration = Duration::from_millis(200);
-/// A count of replies keeps this share from one period to the next, and so spans about 600 ms. A congested shard may have that much
-/// work outstanding. It must be well over what a write takes with no queue, or the limit lowers the count, and the count the limit.
-const KEPT_PERCENT: usize = 66;
-/// So many periods in a row may have no reply before the count falls. A slow disk answers in bursts, and takes as much in each as it is given.
-const PERIODS_BETWEEN_BURSTS: u32 = 2;
 /// Two routes to a shard seldom differ by this much.
 pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(150);
-/// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
-const SLOW_PERIODS: u32 = 3;
-/// A queue would have given some reply within this many periods. Otherwise all that the shard owes may have been lost.
-const EMPTY_PERIODS: u32 = 10;
-/// A limit on a shard stays for this long after it was last used up. The limit is what ends the queue, so a quick
-/// shard is no sign that it can go: everything that was refused is about to come back.
-const LIMIT_LINGERS: Duration = Duration::from_secs(1);
 
 /// A member counts as heard for this long after it has replied to a status query.
 const MEMBER_HEARD_FOR: Duration = Duration::from_secs(1);
@@ -49,16 +34,6 @@ pub(crate) fn restraint(shards: usize) -> Duration {
     Duration::from_millis(shards.saturating_sub(128).min(1000) as u64)
 }
 
-/// How much new work a shard may be given until the next tick.
-#[derive(Clone, Copy)]
-pub(crate) struct Limit {
-    /// How many calls may be open.
-    pub calls: usize,
-    pub calls_left: usize,
-    /// Why not more.
-    pub reason: RetryReason,
-}
-
 #[derive(Default)]
 pub(crate) struct ShardHealth {
     /// The time since which the shard has had calls outstanding and answered none.
@@ -74,43 +49,26 @@ pub(crate) struct ShardHealth {
     members: Vec<(NodeId, Now)>,
     /// Since when that list has not been empty.
     members_heard_since: Now,
-    period: Period,
-    slow_periods: u32,
-    /// How many periods in a row have had no reply.
-    empty_periods: u32,
-    /// The replies of the last period, and a [share](KEPT_PERCENT) of the earlier ones.
-    recent_replies: usize,
-    /// How many calls may be outstanding, if the shard is congested.
-    congested: Option<usize>,
-    /// How many calls the last tick allowed.
-    allowed: usize,
-    /// Until then, the shard counts as congested because its limit has been used up.
-    limited_until: Now,
+    pub credit: Credit,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
 }
 
+/// The replies in one message.
 #[derive(Clone, Default)]
 pub(crate) struct Period {
-    began: Now,
-    replies: usize,
-    writes: usize,
-    slow_writes: usize,
-    /// The calls of the ticks whose limits were used up.
-    admitted: usize,
+    pub replies: Replies,
     reached: Now,
 }
 
 impl Period {
     /// Counts a reply. If the request went through the log, `write` is how long it took.
     pub fn count(&mut self, write: Option<Duration>) {
-        self.replies += 1;
-        self.writes += usize::from(write.is_some());
-        self.slow_writes += usize::from(write > Some(STANDING_DELAY));
+        self.replies.note(write);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replies == 0
+        self.replies.count == 0
     }
 
     /// A write that was sent at this time has been through the log.
@@ -134,9 +92,7 @@ impl ShardHealth {
     /// Counts work that the shard has done, which does not show that it can be heard.
     pub fn count(&mut self, replies: &Period) {
         self.reached = self.reached.max(replies.reached);
-        self.period.replies += replies.replies;
-        self.period.writes += replies.writes;
-        self.period.slow_writes += replies.slow_writes;
+        self.credit.hear(replies.replies);
     }
 
     pub fn hear_member(&mut self, now: Now, member: NodeId) {
@@ -200,53 +156,32 @@ impl ShardHealth {
     }
 
     /// `owed` is `None` if the shard has no calls outstanding.
-    pub fn tick(&mut self, now: Now, owed: Option<usize>, spare: usize) -> Option<Limit> {
+    pub fn tick(
+        &mut self,
+        now: Now,
+        owed: Option<usize>,
+        spare: usize,
+        usual: &mut UsualWrite,
+    ) -> Option<Limit> {
         if owed.is_some() || self.detour.is_some() {
             self.silent_since.get_or_insert(now);
         } else if !self.is_down(now) {
             self.silent_since = None;
         }
-        if now >= self.period.began + PERIOD {
-            let ended = std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
-            let is_slow =
-                4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
-            self.empty_periods = if ended.replies == 0 { self.empty_periods.saturating_add(1) } else { 0 };
-            self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
-            if !(1..=PERIODS_BETWEEN_BURSTS).contains(&self.empty_periods) {
-                self.recent_replies = ended.replies + self.recent_replies * KEPT_PERCENT / 100;
-            }
-            let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
-            // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
-            // would be used up by the next burst, or by payments that fail elsewhere, and so would never end.
-            let has_kept_up = !is_slow && ended.slow_writes == 0 && self.silence(now) < STANDING_DELAY;
-            let taken = ended.admitted.saturating_sub(owed.unwrap_or(0));
-            let at_least = self.congested.filter(|_| has_kept_up).map_or(0, |before| before.max(taken));
-            self.congested = is_congested.then_some(self.recent_replies.max(at_least));
-        }
-        let limit = match self.is_down(now) {
-            true => Some((0, RetryReason::NoMajority)),
-            false => self.congested.map(|calls| (calls + spare, RetryReason::Overloaded)),
-        };
-        self.allowed = limit.map_or(0, |(calls, _)| calls.saturating_sub(owed.unwrap_or(0)));
-        limit.map(|(calls, reason)| Limit { calls, calls_left: self.allowed, reason })
-    }
-
-    pub fn note_limit_used_up(&mut self, now: Now) {
-        self.period.admitted += self.allowed;
-        self.limited_until = now + LIMIT_LINGERS;
+        self.credit.tick(now, (owed.unwrap_or(0), self.silence(now)), spare, usual)
     }
 
     /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:
     /// the shard was slow in the last period, is still replying, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
-        self.slow_periods > 0 && self.empty_periods < EMPTY_PERIODS && self.reached <= sent
+        self.credit.has_queue() && self.reached <= sent
     }
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,
     /// and has answered a write that was sent much later. TCP's fast retransmission reasons in the same way.
     /// The margin doubles with each copy that has seemed lost, since the request may only be waiting.
     pub fn has_passed_over(&self, sent: Now, losses: u32) -> bool {
-        self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY * 2_u32.saturating_pow(losses)
+        !self.credit.is_slow() && self.reached >= sent + PASSED_OVER_BY * 2_u32.saturating_pow(losses)
     }
 
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {
@@ -259,7 +194,7 @@ impl ShardHealth {
 
     /// Whether this record is worth keeping when the shard has no calls outstanding.
     pub fn is_troubled(&self, now: Now) -> bool {
-        self.is_down(now) || self.detour.is_some() || now < self.limited_until
+        self.is_down(now) || self.detour.is_some() || self.credit.is_wanted()
     }
 
     fn silence(&self, now: Now) -> Duration {

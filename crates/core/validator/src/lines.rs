@@ -5,16 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_flow::{ClosedTo, Closure, Closures, Line};
+use tollgate_flow::{Cause, ClosedTo, Closure, Closures, Line};
 use tollgate_payment::{Payment, RetryReason};
 use tollgate_topology::timeouts::LONGEST_WAIT_IN_LINE;
 use tollgate_topology::{ClientId, Now};
 
 use crate::attempt::retry_later;
 use crate::shard_client::ShardClient;
-
-/// In [`LONGEST_WAIT_IN_LINE`], a shard answers a little over this many times the calls that it may have open.
-const LIMITS_IN_LINE: usize = 2;
 
 /// A payment that no attempt has begun on.
 pub(crate) struct Arrival {
@@ -90,13 +87,23 @@ impl Lines {
         departures
     }
 
+    /// Whether payments wait for most shards, because those have busy leaders. One slow shard or team never makes that so.
+    pub fn are_general<T: Copy>(&self, shards: &ShardClient<T>) -> bool {
+        let half = shards.map().routes().len() / 2;
+        let is_pressed = |first: &&u32| cause_at(**first, shards) == Cause::Pressure;
+        self.by_shard.len() > half
+            && self.by_shard.keys().filter(is_pressed).count() > half
+            && tollgate_flow::knob(2, 1) == 1
+    }
+
     /// Takes out the payments that have waited too long, and returns their tags.
-    pub fn shed(&mut self, now: Now) -> Vec<u64> {
+    pub fn shed<T: Copy>(&mut self, now: Now, shards: &ShardClient<T>) -> Vec<(u64, Cause)> {
         let mut tags = Vec::new();
-        self.by_shard.retain(|_, line| {
+        self.by_shard.retain(|&first, line| {
+            let cause = cause_at(first, shards);
             line.retain(|(_, arrival)| {
                 let may_wait = now < arrival.at + LONGEST_WAIT_IN_LINE;
-                tags.extend((!may_wait).then_some(arrival.tag));
+                tags.extend((!may_wait).then_some((arrival.tag, cause)));
                 may_wait
             });
             !line.is_empty()
@@ -108,14 +115,22 @@ impl Lines {
     /// The payments that would be refused, or would probably wait in vain.
     pub fn closures<T: Copy>(&self, shards: &ShardClient<T>) -> Closures {
         let closures = shards.without_room().filter_map(|(range, limit)| {
-            let to = if limit.reason == RetryReason::Overloaded {
-                let cutoffs = self.by_shard.get(&range.first)?.cutoffs(LIMITS_IN_LINE * limit.calls);
-                ClosedTo::Latecomers(Some(BTreeMap::from_iter(cutoffs)).filter(|it| !it.is_empty())?)
-            } else {
-                ClosedTo::All
+            let (to, reason) = match limit {
+                Some(limit) => {
+                    let cutoffs = BTreeMap::from_iter(self.by_shard.get(&range.first)?.cutoffs(limit.line));
+                    (
+                        ClosedTo::Latecomers(Some(cutoffs).filter(|it| !it.is_empty())?),
+                        RetryReason::Overloaded,
+                    )
+                }
+                None => (ClosedTo::All, RetryReason::NoMajority),
             };
-            Some(Closure { range, to, answer: retry_later(limit.reason) })
+            Some(Closure { range, to, answer: retry_later(reason), cause: cause_at(range.first, shards) })
         });
         closures.collect()
     }
+}
+
+fn cause_at<T: Copy>(prefix: u32, shards: &ShardClient<T>) -> Cause {
+    shards.limit(prefix).map_or(Cause::SlowShard, |limit| limit.cause)
 }

@@ -128,6 +128,7 @@ impl Validator {
         }
         let (read, work) = match client_request {
             ClientRequest::Submit(payment) => {
+                self.use_new_room(now);
                 let arrival = Arrival { at: now, tag, client, payment };
                 if let Some(departure) = self.lines.enter(arrival, &mut self.shard_client) {
                     self.begin_or_refuse(now, departure);
@@ -173,13 +174,26 @@ impl Validator {
         }
     }
 
+    /// The room that replies have made goes to those in line, and not to a newcomer.
+    #[inline]
+    fn use_new_room(&mut self, now: Now) {
+        if std::mem::take(&mut self.shard_client.has_new_room) {
+            self.advance_lines(now);
+        }
+    }
+
     fn advance_lines(&mut self, now: Now) {
         for departure in self.lines.advance(&mut self.shard_client) {
             self.begin_or_refuse(now, departure);
         }
-        let shed = self.lines.shed(now);
-        self.refusals.count(Cause::SlowShard, shed.len());
-        shed.into_iter().for_each(|tag| self.output.put_off(tag, RetryReason::Overloaded));
+    }
+
+    fn review_lines(&mut self, now: Now) {
+        self.advance_lines(now);
+        for (tag, cause) in self.lines.shed(now, &self.shard_client) {
+            self.refusals.count(cause, 1);
+            self.output.put_off(tag, RetryReason::Overloaded);
+        }
         self.closures = self.lines.closures(&self.shard_client);
     }
 
@@ -443,6 +457,17 @@ impl Validator {
         &self.closures
     }
 
+    /// False while further payments would only wait in line. They are better left in the node's fair queue, unchecked.
+    pub fn has_credit(&self) -> bool {
+        !self.lines.are_general(&self.shard_client)
+    }
+
+    /// Records that the shard's leader is busy.
+    pub fn hear_that_leader_is_busy(&mut self, now: Now, group: GroupId) {
+        self.caution.note_busy_leader(now);
+        self.shard_client.hear_that_leader_is_busy(group);
+    }
+
     /// The shards that have long been silent.
     pub fn missing(&self, now: Now) -> impl Iterator<Item = GroupId> {
         self.shard_client.down(now)
@@ -468,6 +493,7 @@ impl Validator {
 
     /// Tells it how long a write takes on its own node. The writes of cautious attempts say nothing of that, since each is parked.
     pub fn note_write_time(&mut self, now: Now, write_time: Duration) {
+        self.shard_client.usual_write.local = write_time;
         if write_time > VERY_SLOW_WRITE {
             self.shard_client.last_very_slow_write = Some(now);
         }
@@ -508,7 +534,7 @@ impl Validator {
             self.give_up(now, late);
         }
         self.shard_client.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
-        self.advance_lines(now);
+        self.review_lines(now);
     }
 
     /// Looks at each shard that is down, and none of whose members has answered a status query by its deadline.
@@ -562,6 +588,7 @@ impl Validator {
 
     /// Sends the probes, and the requests for the shards that `leader` leads, or else for all shards.
     pub fn dispatch(&mut self, now: Now, leader: Option<NodeId>, send: impl FnMut(NodeId, Dispatch)) {
+        self.use_new_room(now);
         self.shard_client.review(now, false, |purpose| is_wanted(&self.tasks, purpose));
         self.shard_client.dispatch(leader, send);
     }

@@ -7,7 +7,6 @@
 //! Each step is cheaper than the next, so a request that will be refused costs little.
 
 mod access;
-mod backpressure;
 mod hot_slots;
 mod meters;
 mod queues;
@@ -24,4 +23,4 @@ pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;
 pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker};
 pub use stream::AdmittedStream;
-pub use tollgate_flow::Closures;
+pub use tollgate_flow::{Busyness, Closures};

@@ -1,18 +1,22 @@
 //! What the lanes tell the signature threads, so that those check no payment that is bound to fail.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use parking_lot::RwLock;
+use parking_lot::{Condvar, Mutex, RwLock};
 use tollgate_flow::Closures;
 use tollgate_payment::{CoinId, PaymentId};
-use tollgate_topology::GroupId;
 
-use crate::{backpressure::Backpressure, hot_slots::HotSlots, spent::SpentCoins};
+use crate::{hot_slots::HotSlots, spent::SpentCoins};
 
 #[derive(Default)]
 pub struct Screen {
     pub(crate) spent: RwLock<SpentCoins>,
-    pub(crate) backpressure: RwLock<Backpressure>,
+    /// What each lane's validator has closed. Clients send those payments again and again, so they must cost next to nothing.
+    /// A lane that has closed nothing is not listed.
+    pub(crate) closed: RwLock<BTreeMap<usize, Closures>>,
+    lanes_without_credit: Mutex<BTreeSet<usize>>,
+    has_credit: Condvar,
     pub(crate) hot_slots: HotSlots,
 }
 
@@ -23,12 +27,25 @@ impl Screen {
         coins.for_each(|(coin, spender)| spent.remember(heard, coin, spender));
     }
 
-    pub fn note_backpressure(&self, now: Instant, shard: GroupId) {
-        self.backpressure.write().hear(now, shard);
-    }
-
     /// Replaces what this lane cannot serve.
     pub fn close(&self, lane: usize, closures: Closures) {
-        self.backpressure.write().close(lane, closures);
+        match closures.is_empty() {
+            true => self.closed.write().remove(&lane),
+            false => self.closed.write().insert(lane, closures),
+        };
+    }
+
+    /// While any lane has no credit, all requests stay in the fair queue.
+    pub fn set_credit(&self, lane: usize, has_credit: bool) {
+        if has_credit {
+            self.lanes_without_credit.lock().remove(&lane);
+            self.has_credit.notify_all();
+        } else {
+            self.lanes_without_credit.lock().insert(lane);
+        }
+    }
+
+    pub(crate) fn wait_for_credit(&self) {
+        self.has_credit.wait_while(&mut self.lanes_without_credit.lock(), |lanes| !lanes.is_empty());
     }
 }

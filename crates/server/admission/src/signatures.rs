@@ -8,14 +8,14 @@ use bytes::Bytes;
 use tokio::sync::watch;
 use tollgate_api::Tag;
 use tollgate_directory::View;
-use tollgate_flow::{Cause, Refusals};
+use tollgate_flow::Refusals;
 use tollgate_payment::{
     Backend, ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment,
     Verdict, Verifier,
 };
 use tollgate_topology::RangeMap;
 
-use crate::queues::{Admission, OVERLOADED, StreamBatch, cost};
+use crate::queues::{Admission, StreamBatch, cost};
 use crate::{screen::Screen, spent::SpentCoins, stream::AdmittedStream};
 
 /// The lanes, as the signature threads see them.
@@ -40,7 +40,6 @@ pub struct SignatureChecker {
 /// Requests of one stream, with their signatures checked.
 pub struct CheckedBatch {
     pub stream: Arc<AdmittedStream>,
-    pub is_flood: bool,
     /// When the first of them reached the node.
     pub arrived: Instant,
     /// When they left the admission queue.
@@ -60,8 +59,6 @@ struct Checking {
     arrived: Instant,
     /// What to expect, if its stream is checked apart.
     forged_share: Option<f32>,
-    is_flood: bool,
-    is_sheddable: bool,
     passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
     refused: Vec<(Tag, ClientResponse)>,
     refused_cost: u64,
@@ -73,6 +70,7 @@ impl SignatureChecker {
         // These threads start new payments, so they get a lower priority than the lanes, which finish them.
         tollgate_process::yield_to_other_threads();
         loop {
+            self.screen.wait_for_credit();
             let parts = self.admission.next_batch();
             let started = Instant::now();
             let mut waits = self.admission.meters().queue.lock();
@@ -84,7 +82,7 @@ impl SignatureChecker {
                 parts.into_iter().map(|part| Checking::decode(part, started, &spent)).collect();
             drop(spent);
             batch.iter().for_each(|part| self.screen.hot_slots.note(part.payments().map(SignedPayment::id)));
-            batch.iter_mut().for_each(|part| spare_overloaded_shards(self, started, part));
+            batch.iter_mut().for_each(|part| spare_closed_shards(self, part));
             // The others' payments go on before a suspect's are checked, and so never wait for those.
             let mut suspects = Vec::from_iter(batch.extract_if(.., |part| part.forged_share.is_some()));
             verify(&mut verifier, 0.0, &mut batch);
@@ -99,25 +97,21 @@ impl SignatureChecker {
     }
 }
 
-/// Refuses the payments that need a closed shard, and a flood's payments that need a shard which signals backpressure.
-fn spare_overloaded_shards(checker: &SignatureChecker, now: Instant, part: &mut Checking) {
-    let (is_sheddable, backpressure) = (part.is_sheddable, checker.screen.backpressure.read());
-    if !is_sheddable && !backpressure.has_closed_any() {
+/// Refuses the payments that need a closed shard.
+fn spare_closed_shards(checker: &SignatureChecker, part: &mut Checking) {
+    let closed = checker.screen.closed.read();
+    if closed.is_empty() {
         return;
     }
     let (view, mut refusals) = (checker.view.borrow().clone(), Refusals::default());
     let client = part.stream.party;
     part.turn_away(|request| {
         let ClientRequest::Submit(payment) = request else { return None };
-        let closures = backpressure.closed_by(lane_for(checker, &view.shards, payment.id()));
-        let (expiry, prefixes) = (payment.id().expiry(), view.shards.prefixes_needed_by(request));
-        if let Some(retry) = closures.and_then(|it| it.refusal(client, expiry, prefixes)) {
-            refusals.count(Cause::SlowShard, usize::from(retry.reason == RetryReason::Overloaded));
-            return Some(retry);
-        }
-        let is_shed = is_sheddable && backpressure.is_needed_by(now, &view.shards, request);
-        refusals.count(Cause::Pressure, is_shed.into());
-        is_shed.then_some(OVERLOADED)
+        let closures = closed.get(&lane_for(checker, &view.shards, payment.id()))?;
+        let closure =
+            closures.refusal(client, payment.id().expiry(), view.shards.prefixes_needed_by(request))?;
+        refusals.count(closure.cause, usize::from(closure.answer.reason == RetryReason::Overloaded));
+        Some(closure.answer)
     });
     *checker.admission.meters().refusals.lock() += refusals;
 }
@@ -139,7 +133,7 @@ fn lane_for(checker: &SignatureChecker, shards: &RangeMap, home: PaymentId) -> u
 fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant) {
     let view = checker.view.borrow().clone();
     let mut by_lane: Vec<Vec<CheckedBatch>> = (0..checker.lanes.count()).map(|_| Vec::new()).collect();
-    for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
+    for Checking { stream, arrived, passed, refused, refused_cost, .. } in batch {
         stream.answer(refused, refused_cost);
         let expected = passed.len().div_ceil(by_lane.len());
         for (tag, cost, client_request) in passed {
@@ -152,7 +146,6 @@ fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant
             if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {
                 lane_batches.push(CheckedBatch {
                     stream: stream.clone(),
-                    is_flood,
                     arrived,
                     started,
                     requests: Vec::with_capacity(expected),
@@ -170,21 +163,12 @@ fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant
 
 impl Checking {
     fn decode(
-        StreamBatch { stream, is_flood, is_sheddable, arrived, requests }: StreamBatch,
+        StreamBatch { stream, arrived, requests }: StreamBatch,
         now: Instant,
         spent: &SpentCoins,
     ) -> Self {
         let (forged_share, passed) = (stream.suspicion().forged_share(), Vec::with_capacity(requests.len()));
-        let mut part = Self {
-            stream,
-            arrived,
-            forged_share,
-            is_flood,
-            is_sheddable,
-            passed,
-            refused: Vec::new(),
-            refused_cost: 0,
-        };
+        let mut part = Self { stream, arrived, forged_share, passed, refused: Vec::new(), refused_cost: 0 };
         for (tag, client_request) in requests {
             let cost = cost(&client_request);
             match decode(client_request, now, spent) {

@@ -36,6 +36,7 @@ mod ledger_checker;
 mod mix;
 mod network;
 mod operator;
+mod processor;
 mod raft_checker;
 mod report;
 mod reverts;

@@ -58,6 +58,12 @@ impl NetworkConditions {
         Self { latency, jitter, lost_share: 0.0, copied_share: 0.0, late_share: 0.0, relayed: false }
     }
 
+    /// No message overtakes another, as on a real link.
+    #[cfg(test)]
+    pub fn in_order(latency: Duration) -> Self {
+        Self { latency, jitter: Duration::ZERO, ..Self::steady() }
+    }
+
     /// A large cluster under load, with no faults.
     pub fn loaded() -> Self {
         Self { latency: Duration::from_millis(3), jitter: Duration::from_millis(18), ..Self::steady() }

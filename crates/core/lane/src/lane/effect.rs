@@ -22,8 +22,6 @@ pub struct LaneOutput {
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
-    /// Shards whose leaders have just signalled backpressure.
-    pub backpressure: Vec<GroupId>,
     /// The spans of sampled payments that have ended.
     pub spans: Vec<Span>,
     pub effects: Vec<LaneEffect>,

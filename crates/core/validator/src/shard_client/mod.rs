@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
+use tollgate_flow::{Limit, UsualWrite};
 use tollgate_ledger::{Op, Read, Requests, ShardReply, ShardRequest, Ticket, Waiting};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
@@ -23,7 +24,7 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 
 use self::batches::{Batches, Destination, Spot};
 use self::calls::{BatchedCall, Calls, RequestKind, SingleCall};
-use crate::health::{Limit, PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
+use crate::health::{PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
 /// resend.
@@ -58,8 +59,11 @@ pub(crate) struct ShardClient<T> {
     healths: BTreeMap<GroupId, ShardHealth>,
     /// The shards whose last write was quick, however long ago.
     quick: BTreeSet<GroupId>,
-    /// In ID order, and nearly always empty.
-    limits: Vec<(IdRange, Limit)>,
+    /// In ID order, and empty but for trouble. A shard that is down has no `Limit`, and takes nothing.
+    limits: Vec<(IdRange, Option<Limit>)>,
+    /// True if a reply has made room at a shard that had none.
+    pub has_new_room: bool,
+    pub usual_write: UsualWrite,
     /// Statistics of the batch of replies that is being processed.
     replies: Period,
     /// For each of the map's routes, the quiet Claims that their homes have answered for since the last tick.
@@ -93,6 +97,8 @@ impl<T: Copy> ShardClient<T> {
             quick,
             limits,
             replies,
+            has_new_room: false,
+            usual_write: UsualWrite::default(),
             news: false,
             last_very_slow_write: None,
         }
@@ -117,10 +123,17 @@ impl<T: Copy> ShardClient<T> {
         self.limits.get(position).is_some_and(|(range, _)| range.first <= prefix).then_some(position)
     }
 
-    /// Why the shard with this prefix takes no new work until the next tick, if so.
+    /// Why the shard with this prefix takes no new work just now, if so.
     pub fn obstacle(&self, prefix: u32) -> Option<RetryReason> {
-        let (_, limit) = self.limits[self.limit_of(prefix)?];
-        (limit.calls_left == 0).then_some(limit.reason)
+        match self.limits[self.limit_of(prefix)?].1 {
+            Some(limit) => limit.is_used_up().then_some(RetryReason::Overloaded),
+            None => Some(RetryReason::NoMajority),
+        }
+    }
+
+    /// The limit on the shard with this prefix, if it has one and is not down.
+    pub fn limit(&self, prefix: u32) -> Option<Limit> {
+        self.limits[self.limit_of(prefix)?].1
     }
 
     /// Whether that shard is answering, and has all the work that it may.
@@ -141,16 +154,21 @@ impl<T: Copy> ShardClient<T> {
         let ahead = prefixes.filter(|&prefix| prefix >= from);
         let full = ahead.clone().filter(|&it| self.is_full(it)).min().map(|it| self.map.range(it).first);
         for prefix in ahead.filter(|&prefix| full.is_none_or(|full| prefix < full)) {
-            if let Some((_, limit)) = self.limit_of(prefix).map(|position| &mut self.limits[position]) {
-                limit.calls_left = limit.calls_left.saturating_sub(1);
+            if let Some((_, Some(limit))) = self.limit_of(prefix).map(|position| &mut self.limits[position]) {
+                limit.open += 1;
             }
         }
         full.map_or(Ok(()), |first| Err((first, RetryReason::Overloaded)))
     }
 
-    /// The shards that take no new work until the next tick, in ID order.
-    pub fn without_room(&self) -> impl Iterator<Item = (IdRange, Limit)> {
-        self.limits.iter().copied().filter(|(_, limit)| limit.calls_left == 0)
+    /// The shards that take no new work just now, in ID order. One that is down has no limit.
+    pub fn without_room(&self) -> impl Iterator<Item = (IdRange, Option<Limit>)> {
+        self.limits.iter().copied().filter(|(_, limit)| limit.is_none_or(|it| it.is_used_up()))
+    }
+
+    /// Records that the shard's leader is busy.
+    pub fn hear_that_leader_is_busy(&mut self, group: GroupId) {
+        self.healths.entry(group).or_default().credit.hear_that_leader_is_busy();
     }
 
     pub fn down(&self, now: Now) -> impl Iterator<Item = GroupId> {
@@ -386,7 +404,11 @@ impl<T: Copy> ShardClient<T> {
             Some(false) => _ = self.quick.remove(&group),
             None => {}
         }
+        let answered = self.replies.replies.count;
         health.heard(&std::mem::take(&mut self.replies));
+        if let Some((_, Some(limit))) = self.limit_of(group.first()).map(|at| &mut self.limits[at]) {
+            self.has_new_room |= limit.end_calls(answered);
+        }
     }
 
     pub fn learn(&mut self, route: &Route) {
@@ -562,8 +584,8 @@ impl<T: Copy> ShardClient<T> {
     /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
     fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
         let mut suspects = Vec::new();
-        for (range, _) in self.limits.drain(..).filter(|(_, limit)| limit.calls_left == 0) {
-            self.healths.entry(self.map.route(range.first).group).or_default().note_limit_used_up(now);
+        for (range, _) in self.limits.drain(..).filter(|(_, it)| it.is_none_or(|it| it.was_used_up())) {
+            self.healths.entry(self.map.route(range.first).group).or_default().credit.note_used_up(now);
         }
         let spare = spare_calls(self.map.routes().len());
         self.healths.retain(|group, health| {
@@ -575,14 +597,18 @@ impl<T: Copy> ShardClient<T> {
         for (group, health) in &mut self.healths {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
-            if let Some(limit) = health.tick(now, owed[position], spare) {
-                tracing::debug!(%group, limit.calls_left, owed = owed[position], "limiting a shard's new work");
+            let limit = health
+                .tick(now, owed[position], spare, &mut self.usual_write)
+                .filter(|_| !health.is_down(now));
+            if limit.is_some() || health.is_down(now) {
+                tracing::debug!(%group, ?limit, "limiting a shard's new work");
                 self.limits.push((route.range, limit));
             }
             if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
                 suspects.push(route.range.first);
             }
         }
+        self.usual_write.tick();
         suspects.into_iter().for_each(|prefix| self.probe(now, prefix));
     }
 

@@ -402,7 +402,10 @@ fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
             }
             lines.push(format!("{to} {sent:?}"));
         }
-        lines.push(format!("{:?}", Vec::from_iter(client.limits.iter().map(|it| it.1.calls_left))));
+        lines.push(format!(
+            "{:?}",
+            Vec::from_iter(client.limits.iter().map(|it| it.1.map(|it| (it.calls, it.open))))
+        ));
     }
     open.iter()
         .chain(&offers)
@@ -455,7 +458,10 @@ fn after_quiet_claims(is_heard: bool) -> Result<(), RetryReason> {
         }
         shard_client.review(now, true, |()| true);
     }
-    if shard_client.limits_any() { Err(shard_client.limits[0].1.reason) } else { Ok(()) }
+    shard_client
+        .limits
+        .first()
+        .map_or(Ok(()), |(_, limit)| Err(limit.map_or(RetryReason::NoMajority, |_| RetryReason::Overloaded)))
 }
 
 #[test]

@@ -57,13 +57,7 @@ impl LookUps {
                 Some(last) => last.requests.extend(requests),
                 None => {
                     let stream = stream.clone();
-                    parts.push(StreamBatch {
-                        stream,
-                        is_flood: false,
-                        is_sheddable: false,
-                        arrived,
-                        requests,
-                    })
+                    parts.push(StreamBatch { stream, arrived, requests })
                 }
             }
             streams.charge(charge, |it| it.arrivals.is_empty());

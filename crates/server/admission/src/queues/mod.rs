@@ -5,9 +5,8 @@
 //! here or in a lane, and a client or stream may hold only a multiple of what is still free. So payments that stay parked
 //! cannot fill the node.
 //!
-//! The signature threads pull batches from here, and they block when a lane falls behind. So nothing here
-//! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
-//! [`backpressure`](crate::backpressure).
+//! The signature threads pull batches from here, and they block when a lane falls behind or [has no credit](crate::Screen::set_credit).
+//! So nothing here needs to know the capacity of the node or the cluster.
 
 mod look_ups;
 mod overdraft;
@@ -20,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tollgate_api::{JointStreams, Replier, Tag};
-use tollgate_flow::{Cause, Demand, FairQueue, Served, StreamQueue};
+use tollgate_flow::{Cause, FairQueue, Served, StreamQueue};
 pub use tollgate_flow::{TaggedRequest, cost};
 use tollgate_payment::{ClientResponse, Retry, RetryReason};
 use tollgate_topology::ClientId;
@@ -30,10 +29,8 @@ use crate::access::ANYONE;
 use crate::meters::Meters;
 use crate::stream::{AdmittedStream, MemoryAccount};
 
-/// The answer when a shard is the cause, so that no other endpoint would do better.
-pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
 /// The answer when this node's own queue or memory is the cause.
-const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
+const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..Retry::new(RetryReason::Overloaded, 100) };
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
 /// Look-ups may fill this much of every batch, and payments the rest. Each kind also gets what the other leaves.
@@ -50,11 +47,6 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// One stream's share of a batch.
 pub struct StreamBatch {
     pub stream: Arc<AdmittedStream>,
-    /// True if the stream is being refused for sending too much.
-    pub is_flood: bool,
-    /// True if the stream is a flood and has had its minimum share, so its payments are refused if they need
-    /// a shard that signals [backpressure](crate::backpressure).
-    pub is_sheddable: bool,
     pub arrived: Instant,
     pub requests: Vec<TaggedRequest>,
 }
@@ -79,7 +71,6 @@ struct AdmissionState {
     gap_ends: Duration,
     /// Whether a thread will wake by itself when the gap ends.
     is_gap_timed: bool,
-    demand: Demand,
     overdraft: Overdraft,
     streams_opened: u64,
 }
@@ -139,7 +130,6 @@ impl Admission {
         let look_ups = requests.extract_if(.., |(_, request)| request.is_look_up()).collect();
         state.look_ups.push(arrived, client_id, &queued.stream, look_ups);
         queued.queue.push(now, offered, requests);
-        state.demand.offer(now, offered);
         let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
         let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
         state.queued += cost;
@@ -270,12 +260,11 @@ impl Admission {
     }
 
     fn take_batch(&self, state: &mut AdmissionState, now: Instant) -> Vec<StreamBatch> {
-        let (AdmissionState { clients, look_ups, queued, demand, .. }, now) = (state, now - self.began);
-        let (mut batch, mut parts, client_count) = (Vec::new(), Vec::<StreamBatch>::new(), clients.len());
+        let (AdmissionState { clients, look_ups, queued, .. }, now) = (state, now - self.began);
+        let (mut batch, mut parts) = (Vec::new(), Vec::<StreamBatch>::new());
         let mut taken = look_ups.take(LOOK_UPS_COST, &mut batch);
         while taken < BATCH_COST {
             let serve_client = |ClientQueues { streams, .. }: &mut ClientQueues| {
-                let minimum_share = demand.minimum_share(client_count * streams.len());
                 let mut suspicion = None;
                 streams.turn(|it| {
                     *queued -= it.shed(now);
@@ -284,8 +273,6 @@ impl Admission {
                     if parts.last().is_none_or(|part| part.stream.number != it.stream.number) {
                         parts.push(StreamBatch {
                             stream: it.stream.clone(),
-                            is_flood: it.queue.is_flood(now),
-                            is_sheddable: it.queue.is_sheddable(now, arrived, minimum_share),
                             arrived: self.began + arrived,
                             requests: Vec::with_capacity(32),
                         });
@@ -300,7 +287,6 @@ impl Admission {
                 break;
             }
         }
-        demand.serve(parts.iter().map(|part| part.requests.len()).sum());
         *queued -= taken + look_ups.take(BATCH_COST.saturating_sub(taken), &mut batch);
         batch.append(&mut parts);
         batch

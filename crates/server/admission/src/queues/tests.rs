@@ -48,7 +48,7 @@ fn take(admission: &Admission, now: Instant, batches: usize) -> Vec<StreamBatch>
 
 fn turn_away(StreamBatch { stream, requests, .. }: StreamBatch) {
     let cost = requests.len() as u64 * PAYMENT_COST;
-    stream.answer(defer(requests, OVERLOADED), cost);
+    stream.answer(defer(requests, OVERLOADED_HERE), cost);
 }
 
 #[test]
@@ -184,39 +184,15 @@ fn requests_refused_after_the_queue_do_not_count_as_served() {
         take(&admission, now, 1).remove(0)
     };
     let parts = Vec::from_iter((0..20).map(|_| next_part()));
-    assert!(parts.iter().all(|part| !part.is_flood));
+    let is_flood = || {
+        let clients = &admission.state.lock().clients;
+        let stream = clients.get(&client.client).unwrap().streams.get(&client.replier).unwrap();
+        stream.queue.is_flood(now - admission.began)
+    };
+    assert!(!is_flood());
     parts.into_iter().for_each(turn_away);
-    assert!(next_part().is_flood);
-}
-
-#[test]
-fn a_flood_is_sheddable_only_after_its_minimum_share() {
-    let (admission, now) = with_room_for(100_000);
-    let (greedy, bursty) = (TestClient::of(1), TestClient::of(2));
-    for _ in 0..80 {
-        greedy.ask(&admission, now, 100);
-        assert!(!take(&admission, now, 1)[0].is_flood);
-    }
-    bursty.ask(&admission, now, 1);
-    let now = now + 210 * MS;
-    bursty.ask(&admission, now, 5000);
-    let parts = take(&admission, now, 20);
-    assert!(parts.iter().all(|part| part.is_flood));
-    let kept = parts.iter().position(|part| part.is_sheddable).unwrap();
-    let share = bursty.share_of(&parts[..kept]);
-    assert!(share.abs_diff((8000 + share) / 8) < 128, "{share} is not an eighth of all that was served");
-}
-
-#[test]
-fn what_was_queued_before_a_flood_began_is_not_refused_late_for_backpressure() {
-    let (admission, start) = with_room_for(100_000);
-    let flood = TestClient::of(1);
-    flood.ask(&admission, start, 1280);
-    flood.ask(&admission, start + 300 * MS, 5000);
-    let parts = take(&admission, start + 300 * MS, 20);
-    let (old, new) = parts.split_at(parts.partition_point(|part| part.arrived < start + 150 * MS));
-    assert!(old.iter().all(|part| part.is_flood && !part.is_sheddable));
-    assert!(new.iter().all(|part| part.is_sheddable) && !new.is_empty());
+    next_part();
+    assert!(is_flood());
 }
 
 #[test]
@@ -458,7 +434,7 @@ fn clients_whose_wide_payments_do_not_fit_take_turns() {
         assert_eq!(admitted, [turn]);
         for StreamBatch { stream, requests, .. } in take(&admission, now, 1) {
             let cost = cost(&requests[0].1);
-            stream.answer(defer(requests, OVERLOADED), cost);
+            stream.answer(defer(requests, OVERLOADED_HERE), cost);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A lane's input queue, which also detects that the lane is overloaded.
+//! A lane's input queue.
 
 use std::time::{Duration, Instant};
 
@@ -14,10 +14,6 @@ use super::{bell::Bell, input::LaneInput};
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
 /// node. It must exceed what a busy lane starts in one round, or the signature threads sit idle.
 const MAX_WAITING_REQUESTS: usize = 512;
-/// The lane signals backpressure if it blocks a signature thread for this long.
-const LONGEST_HOLD: Duration = Duration::from_millis(4);
-/// It also does so if a blocked request that is not from a flood has been at the node for this long.
-const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
 /// Replication gets no turn of its own if the round is due within this time, unless the node keeps to a timetable.
 const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
 
@@ -41,8 +37,7 @@ struct Mail {
     has_remainder: bool,
     is_on_timetable: bool,
     requests: usize,
-    /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
-    overloaded_after: Option<Instant>,
+    is_blocking_signatures: bool,
     /// The thread that waits for this lane to need a turn, and when the round is due if the lane has joined one.
     waiter: Option<(&'static Bell, Option<Instant>)>,
 }
@@ -66,7 +61,7 @@ impl Mail {
         if (self.has_replication || self.has_remainder) && now + near < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
-        (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
+        (round <= now || self.is_blocking_signatures).then_some(Turn::Round)
     }
 
     /// The bell to ring, if the waiter's wait is over.
@@ -130,10 +125,7 @@ impl Mailbox {
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
         while mail.requests >= MAX_WAITING_REQUESTS {
-            let modest =
-                requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
-            mail.overloaded_after =
-                modest.chain(mail.overloaded_after).chain([Instant::now() + LONGEST_HOLD]).min();
+            mail.is_blocking_signatures = true;
             mail.take_bell().into_iter().for_each(Bell::ring);
             self.has_room.wait(&mut mail);
         }
@@ -166,18 +158,17 @@ impl Mailbox {
         (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
     }
 
-    /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
-    pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
+    /// Swaps all input into the `empty` vector.
+    pub fn take(&self, empty: &mut Vec<LaneInput>) {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
         empty.append(&mut mail.unhurried);
         mail.requests = 0;
         mail.waited = Duration::ZERO;
         (mail.has_replication, mail.has_remainder) = (false, false);
-        let overloaded_after = mail.overloaded_after.take();
+        mail.is_blocking_signatures = false;
         drop(mail);
         self.has_room.notify_all();
-        overloaded_after.is_some_and(|time| time < Instant::now())
     }
 }
 

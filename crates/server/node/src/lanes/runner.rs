@@ -60,6 +60,7 @@ pub struct LaneRunner<'a> {
     earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
     closed: Closures,
+    has_credit: bool,
 }
 
 /// A reply may have waited in a socket through a pause of this process, and be taken only some turns after it. So a reply is dated to a
@@ -134,6 +135,7 @@ impl<'a> LaneRunner<'a> {
             last_entries: Instant::now(),
             earlier_polls: EarlierPolls([Instant::now(); 2]),
             closed: Closures::default(),
+            has_credit: true,
         }
     }
 
@@ -157,6 +159,10 @@ impl<'a> LaneRunner<'a> {
         let due = entries.unwrap_or(due);
         let turn = mailbox.turn_wanted(due, bell).ok_or(due)?;
         Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
+    }
+
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.lane.set_busy(is_busy);
     }
 
     /// The caller must send the `marks`, and then finish the round if it is returned, or else flush replication.
@@ -185,7 +191,7 @@ impl<'a> LaneRunner<'a> {
         let mut inputs = std::mem::take(&mut self.inputs);
         match turn {
             Turn::Replication if !may_make_entries => mailbox.take_replication(&mut inputs),
-            _ => self.lane.set_backpressure(mailbox.take(&mut inputs)),
+            _ => mailbox.take(&mut inputs),
         }
         let now = self.shared.started.elapsed();
         // Client requests go last. Their payments reach the cache meanwhile, and they reuse the tasks that replies end.
@@ -273,8 +279,9 @@ impl<'a> LaneRunner<'a> {
         if !self.output.contested.is_empty() {
             self.shared.screen.note_spent(heard, self.output.contested.drain(..));
         }
-        for shard in self.output.backpressure.drain(..) {
-            self.shared.screen.note_backpressure(self.shared.started + now, shard);
+        if self.lane.has_credit() != self.has_credit {
+            self.has_credit = !self.has_credit;
+            self.shared.screen.set_credit(self.index, self.has_credit);
         }
         if *self.lane.closures() != self.closed {
             self.closed = self.lane.closures().clone();

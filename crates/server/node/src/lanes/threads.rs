@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, task::yield_now};
-use tollgate_admission::LaneQueues;
+use tollgate_admission::{Busyness, LaneQueues};
 use tollgate_directory::Genesis;
 use tollgate_process as process;
 use tollgate_topology::Slowness;
@@ -52,6 +52,7 @@ struct Usage {
     busy: Duration,
     /// The time by the clock, including that of sending.
     in_turns: Duration,
+    busyness: Busyness,
 }
 
 /// Loads each lane's replicas, and then runs the lanes and the tasks of `links` until the process ends.
@@ -111,7 +112,7 @@ impl LaneThreads {
         lanes: impl Iterator<Item = usize>,
         reads: bool,
     ) -> Option<Instant> {
-        let LaneShared { mesh, storage, responses, witnesses, .. } = self.shared;
+        let LaneShared { mesh, storage, responses, witnesses, started, .. } = self.shared;
         let began = Instant::now();
         let (mut due, mut until) = (Vec::new(), began + LONGEST_SLEEP);
         // Only the lane whose turn it is stays locked, so that the others can be taken over if it sticks.
@@ -132,9 +133,11 @@ impl LaneThreads {
 
         let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
         let busy_before = thread_time();
+        let is_busy = thread.usage.lock().busyness.is_busy(began - *started);
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
             with_lane(lane, &mut |runner| {
+                runner.set_busy(is_busy);
                 rounds.extend(runner.take_turn(turn, &mut marks).map(|it| it.finish(began.elapsed())))
             });
         }
@@ -159,7 +162,9 @@ impl LaneThreads {
             mesh.flush_replication();
             responses.send_due();
         }
-        thread.usage.lock().in_turns += began.elapsed();
+        let (ended, mut usage) = (Instant::now(), thread.usage.lock());
+        usage.in_turns += ended - began;
+        usage.busyness.note_turn(began - *started..ended - *started);
         None
     }
 

@@ -7,6 +7,7 @@ mod failover;
 mod full_disks;
 mod hung_disks;
 mod narrow_links;
+mod overload;
 mod rings;
 mod sick_minority;
 mod silent_machines;
