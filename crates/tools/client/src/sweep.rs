@@ -38,6 +38,12 @@ const QUEUEING: Duration = Duration::from_millis(40);
 const LINKS_PER_CHUNK: usize = 128;
 const MOST_SIGNING_THREADS: usize = 4;
 
+fn knob(index: usize, default: usize) -> usize {
+    static KNOBS: std::sync::OnceLock<Vec<Option<usize>>> = std::sync::OnceLock::new();
+    let read = || std::env::var("SWEEP").unwrap_or_default().split(',').map(|it| it.parse().ok()).collect();
+    KNOBS.get_or_init(read).get(index).copied().flatten().unwrap_or(default)
+}
+
 /// How far a chain has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Swept {
@@ -100,7 +106,7 @@ impl Client {
             accepted,
             swept,
             window: VecDeque::new(),
-            width: WIDEST_WINDOW,
+            width: knob(1, WIDEST_WINDOW),
             narrowed_at: 0,
             quickest: Duration::MAX,
             unsent: BTreeSet::new(),
@@ -333,22 +339,22 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
     /// Halves the window because the link `tag` was refused or slow.
     fn narrow(&mut self, tag: Tag) {
         if tag >= self.narrowed_at {
-            (self.width, self.narrowed_at) = (NARROWEST_WINDOW.max(self.width / 2), self.end());
+            (self.width, self.narrowed_at) = (knob(3, NARROWEST_WINDOW).max(self.width / 2), self.end());
         }
     }
 
     fn accept(&mut self, count: usize) {
         let took = self.window[0].1.elapsed();
         self.quickest = self.quickest.min(took);
-        if took > self.quickest + QUEUEING {
+        if took > self.quickest + Duration::from_millis(knob(0, QUEUEING.as_millis() as usize) as u64) {
             self.narrow(self.swept.links);
         }
         for (link, _) in self.window.drain(..count) {
             self.swept = Swept { head: link.payment().spend(0), links: self.swept.links + 1 };
             (self.accepted)(&link);
-            let step = if self.width < WIDEST_WINDOW / 2 { LINKS_TO_WIDEN } else { LINKS_TO_WIDEN_FURTHER };
+            let step = if self.width < knob(1, WIDEST_WINDOW) / 2 { LINKS_TO_WIDEN } else { knob(2, LINKS_TO_WIDEN_FURTHER as usize) as u64 };
             if self.swept.links.is_multiple_of(step) {
-                self.width = WIDEST_WINDOW.min(self.width + 1);
+                self.width = knob(1, WIDEST_WINDOW).min(self.width + 1);
             }
         }
         (self.progress_at, self.failures) = (Instant::now(), 0);
