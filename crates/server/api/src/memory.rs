@@ -11,8 +11,9 @@
 //! The number of connections is shared out in the same way, so that there is always room for one more.
 
 use std::time::{Duration, Instant};
-use std::{cmp::Reverse, collections::HashMap, net::IpAddr, sync::Arc};
+use std::{cmp::Reverse, net::IpAddr, sync::Arc};
 
+use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_flow::Holdings;

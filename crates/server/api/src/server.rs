@@ -7,6 +7,7 @@ use axum::body::Body;
 use axum::http::{HeaderValue, Request, StatusCode, Version, header::CONNECTION};
 use axum::middleware::from_fn_with_state;
 use axum::{Extension, Router, response::IntoResponse};
+use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -309,7 +310,11 @@ impl ConnectionContext {
                 self.serve_http(socket, from, &allowance, &unread, &has_stream, &member.memory).await;
             }
         };
-        member.evicted.run_until_cancelled(allowance.run(connection)).await;
+        tokio::select! {
+            biased;
+            () = when_woken(member.evicted.cancelled()) => {}
+            () = allowance.run(connection) => {}
+        }
     }
 
     async fn serve_http(
@@ -361,17 +366,28 @@ impl ConnectionContext {
             backlog.note_poll();
             connection.as_mut().poll(cx)
         });
+        let must_close = async {
+            tokio::select! {
+                () = activity.idle_for(self.limits.idle_timeout) => {}
+                () = allowance.spent.cancelled() => {}
+                () = memory.drained.cancelled() => {}
+                () = account.until_lapsed() => {}
+                () = self.stopping.cancelled() => {}
+            }
+        };
         tokio::select! {
             _ = served => return,
-            () = activity.idle_for(self.limits.idle_timeout) => {}
-            () = allowance.spent.cancelled() => {}
-            () = memory.drained.cancelled() => {}
-            () = account.until_lapsed() => {}
-            () = self.stopping.cancelled() => {}
+            () = when_woken(must_close) => {}
         }
         connection.as_mut().graceful_shutdown();
         let _ = timeout(self.limits.stop_timeout, connection).await;
     }
+}
+
+/// Polls a future only when it has been woken itself, and not whenever its task runs. A connection's task runs for every packet, and
+/// would miss the cache at each of the rare events that it also waits for.
+pub(crate) async fn when_woken<T>(rare: impl Future<Output = T>) -> T {
+    FuturesUnordered::from_iter([rare]).next().await.expect("it has one future")
 }
 
 fn http_settings() -> auto::Builder<TokioExecutor> {

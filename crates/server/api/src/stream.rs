@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::{mem, time::Duration};
 
-use futures::{StreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tollgate_flow::{Intake, RefusalPace, TaggedRequest};
 use tollgate_payment::ClientResponse;
@@ -20,6 +20,7 @@ use tonic::{Status, Streaming};
 use crate::look_up_room::OpenLookUps;
 use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::quota::{Quota, Share, keep_with};
+use crate::server::when_woken;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
@@ -42,7 +43,8 @@ struct RequestStream {
     opening: StreamSetup,
     replier: Replier,
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
-    credential_check: Interval,
+    /// Gives the reason once the node is stopping, or the token is no longer valid.
+    lapse: BoxFuture<'static, Status>,
     intake: Intake,
     refusals: RefusalPace,
     /// The memory of the refusals that wait, as a part of the client's quota for buffers.
@@ -62,15 +64,14 @@ struct RequestStream {
 impl StreamSetup {
     pub fn into_answers(mut self) -> BoxStream<'static, Result<v1::Answers, Status>> {
         let (replier, replies) = Replier::channel();
-        let mut credential_check = interval(CREDENTIAL_CHECK_PERIOD);
-        credential_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let lapse = when_woken(lapse(self.service.clone(), self.token.take(), self.stopping.clone())).boxed();
         let held_bytes = Quota::new(self.limits.stream_bytes);
         let refusal_bytes = self.buffers.split_off();
         let stream = RequestStream {
             opening: self,
             replier,
             replies,
-            credential_check,
+            lapse,
             intake: Intake::default(),
             refusals: RefusalPace::default(),
             refusal_bytes,
@@ -86,6 +87,17 @@ impl StreamSetup {
             Ok(stream.next_answers().await?.map(|answers| (answers, stream)))
         })
         .boxed()
+    }
+}
+
+async fn lapse(service: Arc<dyn Service>, token: Option<String>, stopping: CancellationToken) -> Status {
+    loop {
+        if let Err(denied) = service.authenticate(token.as_deref()) {
+            return denied.into();
+        }
+        if stopping.run_until_cancelled(sleep(CREDENTIAL_CHECK_PERIOD)).await.is_none() {
+            return Status::unavailable("this node is stopping; use another endpoint");
+        }
     }
 }
 
@@ -105,13 +117,7 @@ impl RequestStream {
             let mut answers = None;
             tokio::select! {
                 biased;
-                _ = self.credential_check.tick(), if open => {
-                    let caller = self.opening.service.authenticate(self.opening.token.as_deref());
-                    self.ending = caller.err().map(|denied| Err(denied.into()));
-                }
-                () = self.opening.stopping.cancelled(), if open => {
-                    self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
-                }
+                status = &mut self.lapse, if open => self.ending = Some(Err(status)),
                 Some(reply) = self.replies.recv() => answers = self.gather(reply),
                 () = async { sleep_until(refusals_due).await }, if self.refusals.delayed() > 0 => {
                     answers = self.pace(Vec::new());

@@ -38,8 +38,9 @@ pub use replacement::{Replacement, Stage};
 pub use role::{ANY_NODE, Role};
 use rustls::crypto::{CryptoProvider, ring};
 
-/// The cryptography behind every TLS connection.
+/// The cryptography behind every TLS connection. Its first choice of key exchange would be P-384, which takes most of a handshake.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }

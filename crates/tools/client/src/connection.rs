@@ -170,6 +170,7 @@ pub(crate) async fn connect_to(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     if let Some(tls) = tls {
+        crate::endpoint::choose_cryptography();
         settings = settings.tls_config(tls.timeout(TLS_TIMEOUT))?;
     }
     settings.connect().await

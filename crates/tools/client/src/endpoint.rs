@@ -69,14 +69,21 @@ impl Endpoint {
 
     /// The start of an HTTP client that trusts this endpoint's authority, and uses no proxy.
     pub fn http(&self) -> reqwest::Result<reqwest::ClientBuilder> {
-        #[allow(deprecated, reason = "all our TLS uses ring")]
-        let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        choose_cryptography();
         let http = reqwest::Client::builder().no_proxy();
         if self.ca_pem.is_none() && self.url.starts_with("https:") {
             return Ok(http);
         }
         Ok(http.tls_certs_only(reqwest::Certificate::from_pem_bundle(self.ca_pem().unwrap_or_default())?))
     }
+}
+
+/// Unless the program has chosen its own. The default would exchange keys by P-384, which takes most of a handshake at both ends.
+#[allow(deprecated, reason = "all our TLS uses ring")]
+pub(crate) fn choose_cryptography() {
+    use rustls::crypto::ring::{default_provider, kx_group};
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    let _already_installed = rustls::crypto::CryptoProvider { kx_groups, ..default_provider() }.install_default();
 }
 
 impl fmt::Display for Endpoint {
