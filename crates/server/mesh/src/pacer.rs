@@ -109,7 +109,7 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(packets_per_s: u32) -> Self {
-        Self { packet_cost: Duration::from_secs(1) / packets_per_s.max(1), ..Self::default() }
+        Self { packet_cost: Duration::from_secs(1).div_f64(haste()) / packets_per_s.max(1), ..Self::default() }
     }
 
     /// Lists an outbox.
@@ -197,9 +197,9 @@ impl Pacer {
             self.take(taken, |_, _, _, wanted| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
             let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
-            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
+            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).div_f64(haste()).min(LONGEST_ROUND_FOR_TURN);
             let for_entries =
-                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES.div_f64(haste()) } else { Duration::ZERO };
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
             self.paid =
                 (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
@@ -232,7 +232,7 @@ impl Pacer {
             // A round that is paced by its turns or entries has packets to spare.
             None => {
                 let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
-                self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES)
+                self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES.div_f64(haste()))
             }
         }
     }
@@ -458,3 +458,5 @@ mod tests {
         assert_eq!(flushed(&mut pacer, START + LAZY_WAIT), [(Class::Lazy, NodeId(2))]);
     }
 }
+
+fn haste() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_HASTE").map_or(1.0, |it| it.parse().unwrap())); *K }

@@ -146,7 +146,7 @@ impl Admission {
         state.look_ups.push(arrived, client_id, &queued.stream, look_ups);
         queued.queue.push(now, offered, requests);
         state.demand.offer(now, offered);
-        let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
+        let becomes_worthwhile = { let w = (WORTHWHILE_COST as f64 * big()) as u64; state.queued < w && state.queued + cost >= w };
         let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
         state.queued += cost;
         state.admitted += cost;
@@ -175,7 +175,7 @@ impl Admission {
     /// Waits for requests, and takes as many as have gathered, up to a full batch.
     pub fn next_batch(&self) -> Vec<StreamBatch> {
         let mut state = self.state.lock();
-        while state.queued < WORTHWHILE_COST {
+        while state.queued < (WORTHWHILE_COST as f64 * big()) as u64 {
             let gap_left = state.gap_ends.saturating_sub(self.began.elapsed());
             if (gap_left.is_zero() || state.called_for > 0) && state.queued > 0 {
                 break;
@@ -189,7 +189,7 @@ impl Admission {
         }
         let (now, queued) = (Instant::now(), state.queued);
         let batch = self.take_batch(&mut state, now);
-        state.gap_ends = state.gap_ends.max(now - self.began + BATCH_GAP);
+        state.gap_ends = state.gap_ends.max(now - self.began + BATCH_GAP.mul_f64(gap()));
         state.called_for = state.called_for.min(queued).saturating_sub(queued - state.queued);
         state.batches_under_way += 1;
         let has_more = state.queued > 0;
@@ -360,3 +360,7 @@ impl QueuedStream {
 fn defer(requests: impl IntoIterator<Item = TaggedRequest>, retry: Retry) -> Vec<(Tag, ClientResponse)> {
     requests.into_iter().map(|(tag, client_request)| (tag, client_request.deferred(retry))).collect()
 }
+
+fn gap() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_GAP").map_or(1.0, |it| it.parse().unwrap())); *K }
+
+fn big() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_BIG").map_or(1.0, |it| it.parse().unwrap())); *K }

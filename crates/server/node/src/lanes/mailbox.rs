@@ -75,7 +75,7 @@ impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let (now, round) = (Instant::now(), self.latest_start(round));
-        let near = if self.is_on_timetable { Duration::ZERO } else { ROUND_IS_NEAR };
+        let near = if self.is_on_timetable { Duration::ZERO } else { ROUND_IS_NEAR.mul_f64(near()) };
         if (self.has_replication || self.has_remainder) && now + near < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
@@ -261,3 +261,5 @@ mod tests {
         assert_eq!(starts(), [Duration::ZERO; 2]);
     }
 }
+
+fn near() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_NEAR").map_or(1.0, |it| it.parse().unwrap())); *K }

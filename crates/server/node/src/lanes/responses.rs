@@ -79,8 +79,10 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        gathered.due = now + (WRITE_COST.mul_f64(wc()) * streams.len() as u32).min(LONGEST_WAIT);
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }
 }
+
+fn wc() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_WRITE").map_or(1.0, |it| it.parse().unwrap())); *K }

@@ -163,8 +163,8 @@ impl<'a> LaneRunner<'a> {
     pub fn take_turn(&mut self, turn: Turn, marks: &mut Vec<(WitnessId, MarkRequest)>) -> Option<Round<'a>> {
         let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
         let is_far =
-            |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
-        let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED;
+            |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP.div_f64(eg()) <= now && now + ENTRY_GAP.div_f64(eg()) <= due;
+        let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED || eg() > 1.0;
         let stop = self.shared.mesh.next_entries(self.last_entries);
         let may_make_entries = match stop {
             Some(stop) => stop <= now,
@@ -383,3 +383,5 @@ mod tests {
         assert!(!is_taken(&LaneMessage::Full(group), true));
     }
 }
+
+fn eg() -> f64 { static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TG_ENTRY").map_or(1.0, |it| it.parse().unwrap())); *K }
