@@ -29,7 +29,7 @@ A payment with a claim waits for three rounds of up to 4 ms, and for a gap of 1.
 - Our first version had 13 ms at 1,200 to 1,250 µs. The aim of [three cores](fixed-costs.md) at this rate is now further off: the servers take about eight. We chose the wait, since those cores are idle.
 
 **The rule as it landed met 13 ms in one run of four.** At 61703f3e, for 8 s each, p50 was 7.5, 10.4, 11.5 and 6.4 ms, and p99 18.8, 21.1, 21.9 and 12.0. The seconds with a median under 7 ms had a p99 of 9.7 to 15.3.
-In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. The next step is to go by the present one.
+In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. Haste now goes by the present one, which we have not timed.
 
 ## In detail: when a node is in haste
 

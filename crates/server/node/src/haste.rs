@@ -41,7 +41,7 @@ pub async fn keep_reviewing(mesh: Arc<Mesh>, meters: Arc<Meters>) {
         tokio::time::sleep(REVIEW_EVERY).await;
         let bytes_per_s = (mesh.stats().bytes_sent - before) as f64 / began.elapsed().as_secs_f64();
         let is_in_haste =
-            haste.review(bytes_per_s, Duration::from_micros(meters.slowness_us.load(Relaxed).into()));
+            haste.review(bytes_per_s, Duration::from_micros(meters.present_slowness_us.load(Relaxed).into()));
         meters.is_in_haste.store(is_in_haste, Relaxed);
         mesh.set_haste(is_in_haste);
     }
