@@ -78,6 +78,7 @@
 - [Clients that mean harm](hostile-clients.md)
 - [Hot coins, chains and overload](hot-coins.md)
 - [Independent checks of the second version](independent-checks.md)
+- [An independent check of team leaders and the new payment path](check-of-team-leaders.md)
 - [The index](index.md)
 - [An invoice is a reference](invoices.md)
 - [Replacing the issuer](issuer-rotation.md)
