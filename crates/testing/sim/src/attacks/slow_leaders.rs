@@ -29,8 +29,6 @@ pub fn slow_leader(script: &mut AttackScript) {
         true => payments(script),
         false => (0..PAYMENTS).map(|_| script.new_mint()).collect(),
     });
-    // Marks that take no time leave a timer the least room to hide in.
-    script.world.mix.are_marks_instant = script.world.rng.chance(0.5);
     script.world.delay_syncs(script.server(leader), DELAY);
     let longest = longest_payment(script, first);
     assert!(!script.leads(leader), "the slow node still leads");
@@ -41,13 +39,9 @@ pub fn slow_leader(script: &mut AttackScript) {
     // - the news to the validator, the second copy, its commit and the reply;
     // - if that was a Claim, the hop to the home, its commit and the reply, and two hops if the Offer must be sent again.
     let (hops, syncs) = if has_claims { (4 + 3 + 5 + 6, 1 + 2 + 2 + 1) } else { (4 + 3 + 5, 1 + 2 + 2) };
-    let Mix { conditions, poll_lag, log_delay, witness_delay, are_marks_instant, .. } = script.world.mix;
-    // The successor has two seals chosen before it sends its first append, and each commit ends with a mark.
-    let marks = if are_marks_instant { 0 } else { 2 + 2 + u32::from(has_claims) };
-    let limit = hops * (conditions.longest_hop() + poll_lag)
-        + syncs * (log_delay + DELAY + poll_lag)
-        + marks * (2 * conditions.longest_hop() + witness_delay + poll_lag)
-        + PAYMENT_GAP;
+    let Mix { conditions, poll_lag, log_delay, .. } = script.world.mix;
+    let limit =
+        hops * (conditions.longest_hop() + poll_lag) + syncs * (log_delay + DELAY + poll_lag) + PAYMENT_GAP;
     assert!(
         longest <= limit,
         "a payment took {longest:?}, though its messages and syncs need only {limit:?}"
