@@ -32,6 +32,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | On the full ledger, spools that drain at full speed lower goodput, and the stores get over a thousand reads a second. | [entry](decisions/where-the-time-goes.md#the-other-runs-on-the-full-ledger) |
 | `team-leaders` breaks the 10 s when its nine nodes share one or two cores. `zone-at-peak` has no figures near the peak, where six runs did not end within 170 s. | [entry](decisions/one-leader-for-a-team.md) |
 | The attack `dead-validator` missed its limit on time in 9 of 200 seeds at e3b943fd, none of them among the tests' eight. It has not been counted since leaders probe a silent home. | [entry](decisions/a-leaders-lane.md) |
+| The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
 | A node that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
 | `statement.csv` and some of the wallet's refusals do not name their asset. | [entry](fixed-bugs/lists-that-forgot-their-asset.md) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
@@ -51,5 +52,8 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The follower's deletions have no bound on their listings, the secrets of 1.0.0 are not migrated in PostgreSQL, and no two indexes share a token amid failures. | Add each case again. |
 | Most cluster tests keep their files in memory, which narrows the time between an append and its sync. | Delay their syncs. |
 | The test of a narrow link runs alone, where its scene had up to three neighbours. | Trace its miss on a starved machine, and let it run among the others. |
+| Three tests of floods went with their mechanism, and none now demands a flood's least share. | Demand it of credit. |
+| `scale-out` judges balance by the cluster's own figure, and the test of an undecodable entry covers only the queue. | Compare teams from outside; play it on a whole leader. |
+| A webhook's repeat of an earlier payment just after its token's revocation goes unseen. | End the race that repeats a new webhook's first payment. |
 | Ten forgeries raise a client's charge 1.6 times, where the test used to demand over three. That follows from charging the true cost. | Nothing, unless a forger should pay a penalty too. |
 | No test shows that one dead connection has all others to that address closed. | Count the dials in `mesh/tests/mesh/calls.rs`. |

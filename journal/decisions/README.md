@@ -24,6 +24,7 @@
 - [Cache misses in a replica](cache-misses.md)
 - [Catching up on what is left over, or first if the majority waits](catching-up.md)
 - [On a very slow log, the dry run comes first](cautious-attempts.md)
+- [An independent check of team leaders and the new payment path](check-of-team-leaders.md)
 - [Judging what clients saw](checker.md)
 - [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
@@ -78,7 +79,6 @@
 - [Clients that mean harm](hostile-clients.md)
 - [Hot coins, chains and overload](hot-coins.md)
 - [Independent checks of the second version](independent-checks.md)
-- [An independent check of team leaders and the new payment path](check-of-team-leaders.md)
 - [The index](index.md)
 - [An invoice is a reference](invoices.md)
 - [Replacing the issuer](issuer-rotation.md)

@@ -40,7 +40,7 @@ It does not check assets, transfers, or P16 to P22.
 
 | test | verdict |
 | --- | --- |
-| The attack `slow-leader` | **Weaker.** Half of its seeds are allowed four or five more round trips to the witnesses. The rest keep the limit, but their marks now take no time. The old limit did leave out real steps. |
+| The attack `slow-leader` | **Weaker,** and since put back. Half of its seeds are allowed four or five more round trips to the witnesses. The rest keep the limit, but their marks now take no time. The old limit did leave out real steps. |
 | Three tests of backpressure for floods | **Gone with their mechanism.** No new test of credit demands a flood's minimum share. |
 | `scale-out`, `busiest_over_mean` | **Weaker,** and only an aim. It compares teams, by the cluster's own figure. |
 | The mesh's choice of routes, frugal rounds, the timetable, steering, and a line's cutoff | They state new rules, as exactly as the old. The cutoff moved from a half of the room to nearly all that a modest client leaves. |

@@ -23,7 +23,7 @@ In a stall the CPUs are half idle, none is stolen, the disk's queue is five time
 | The same on the machine with IFMA | 1,090 to 1,590 | **310 to 450**, and once 790 | 1,150 to 1,580 |
 | 400 MB that are overwritten all the time | 2,090 to 2,510 | 2,090 to 2,410, and 1,030 at the end | 2,190 to 2,230 |
 
-We cannot see the host. Probably it keeps writes in its memory, and is slow to take further blocks while it writes those out. Under `bench` a spell lasted 7 to 36 s, and every long run that is listed here met one. In [the comparison with the release](../../docs/performance.md#one-machine), three of our five runs of the main job met none.
+We cannot see the host. Probably it keeps writes in its memory, and is slow to take further blocks while it writes those out. Under `bench` a spell lasted 7 to 36 s, and every long run that is listed here met one. In [the comparison with the release](../retired/figures-before-team-leaders.md#one-machine), three of our five runs of the main job met none.
 Nor did the release show a long one, though it writes more. We guessed that its smaller log was why. But with its `checkpoint_after=32MiB`, this build had a p99 of 1,098, 307 and 434 ms,
 and wrote 3.3 kB a payment, on a host that took 0.3 to 0.8 cores away. So that is unexplained.
 Only blocks that were written moments ago stay quick. A log that comes round every half minute gets the low rate too.

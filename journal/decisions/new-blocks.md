@@ -67,7 +67,7 @@ What is left is the archive and the history, which must grow: 700 bytes a paymen
 
 ## On another host
 
-[The comparison with the release](../../docs/performance.md#one-machine) ran at a108bff7, on a host with more and deeper spells. The main job's p99 was 721, 6,881, 133, 110 and 249 ms, and the first two runs lost cores to the host.
+[The comparison with the release](../retired/figures-before-team-leaders.md#one-machine) ran at a108bff7, on a host with more and deeper spells. The main job's p99 was 721, 6,881, 133, 110 and 249 ms, and the first two runs lost cores to the host.
 Three forced spells gave 127, 75 and 313. **So the 84 above was a lucky run, and the gain of the smaller step is not shown.** We did not run the earlier design there.
 
 - **The release is not immune.** It had 4,686, 16,384 and 553 ms. Its logs stay at 3.5 GB, so its files grow by only 150 MB/s. That is probably why milder spells had spared it.

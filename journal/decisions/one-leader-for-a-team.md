@@ -85,7 +85,7 @@ An earlier one at 12,000, without credit, was overloaded from its start and fail
 ## The attack `slow-leader`
 
 It failed 42 of 200 seeds because its limit was older than the witnesses. A successor has two seals chosen before its first append, and each commit ends with a mark. In the seed that we traced, the seals alone took 12 ms, and the limit was missed by 9.
-Half of the seeds now have marks that take no time, and the old limit. The others are allowed four or five marks more. All 200 pass.
+8df91952 gave half of the seeds marks that take no time, and allowed the others four or five marks more. All 200 passed. But a second reader found that weaker, so the old attack is back. Its first eight seeds pass.
 
 ## Next steps
 

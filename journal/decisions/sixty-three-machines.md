@@ -27,7 +27,7 @@ The smallest cluster that answers is the target's own, since the number of packe
 
 ## The first two clusters
 
-[The page on performance](../../docs/performance.md#63-small-machines) gives the machines. These had default settings, an archive that discards, and a file system with a journal. The rows of each cluster ran in this order on one ledger, once each, so they did not take turns. **The hosts were noisy.**
+[The page on performance](../retired/figures-before-team-leaders.md#63-small-machines) gives the machines. These had default settings, an archive that discards, and a file system with a journal. The rows of each cluster ran in this order on one ledger, once each, so they did not take turns. **The hosts were noisy.**
 In one sample of the first cluster, seven nodes and five witnesses had half a core or more stolen. In the second, a node's median sample lost 0.03 of a core, a tenth lost over 0.35, and the worst a whole one.
 
 | build | run | p50 | p99 | slowest, ms | CPU, µs |
@@ -127,7 +127,7 @@ Next: those turns; spreading a team's leaders over both survivors; and a queue i
 | 9, no IFMA | efbd08f3 | At 340,000 a second, a zone cost 2.5 s by default and 2.0 with the priority, so we ran no turns with 3e31d4ae. [The long stalls had another cause.](starved-survivors.md) |
 | 10 | trials | [The timetable,](timetable.md) and the faults. A zone cost 1.8 s, and 3.7 beside six slowed machines. With no archive, a million a second were carried for 15 s, at a p99 of 270 to 830 ms. |
 | 11, no IFMA | | We gave it back unused, since the earlier long runs had IFMA. **So we chose the next one's processors.** |
-| 12 | bbcff580, profile-guided | [The ten minutes at 92 ms,](../../docs/performance.md#63-small-machines) which was the only long run of this build. The hosts took 0.09 of a core on average, and at most 0.23. |
+| 12 | bbcff580, profile-guided | [The ten minutes at 92 ms,](../retired/figures-before-team-leaders.md#63-small-machines) which was the only long run of this build. The hosts took 0.09 of a core on average, and at most 0.23. |
 
 In cluster 12, a million a second collapsed to 484,000, with seven million answers of `overloaded` by our estimate from one load machine. Unlike cluster 10, it had real stores, compressed segments, the timetable, the priority and an older ledger.
 **We have not traced it.** A run of `gateways` after it ran out of coins. We did not grow the cluster.

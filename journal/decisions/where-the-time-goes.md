@@ -81,6 +81,11 @@ Each cell is one run of `retail` with two real stores, as p50 / p99 in ms, and �
 
 In the row of 400,000, a starved load machine raised every cell. The other three had 80 / 260, 72 / 220 and 61 / 177. [The performance page](../../docs/performance.md#63-small-machines) has the finished build's turns.
 
+The grid of 18 teams with its beat of 9 ms (c4d8812d) then took turns with direct links at 7 ms (0d39af9c), at 420,000 a second. The grid had 108 / 502, 141 / 770 and 112 / 528, and the links 95 / 428, 97 / 774 and 146 / 893.
+Neither is clearly quicker. The grid stays, since its leaders sent 2,500 packets a second and not 4,150, and a payment took 97 µs and not 101.
+
+On one machine, [in turns with deabbc1e](../../results/one-machine/turns.csv), nine small nodes took 73% of the CPU, with a p50 of 20 ms against 16. Six nodes at 150,000 a second gained only in p50. At 5,000 they took half as much CPU again, for a p50 of 8 ms against 13.
+
 On 126 machines with 200 million coins and one shard for each team (05112681), `retail` had 73 / 383 at 500,000 a second. The four load machines that kept to their plans had 55 to 76 / 118 to 146.
 **A million a second were accepted** for 12 s, at 127 / 635 and 93 µs. Followers were then fuller than leaders.
 
@@ -113,4 +118,4 @@ We wrote each down before borrowing its cluster.
 3. A lane waits for a core half as long as it runs, on a machine that is a third idle. Is that the time that a halted virtual core takes to wake, or other threads? Five ways of scheduling take turns.
 4. Do the changes to handovers, packets, batches and credit hold 500,000 a second? Does a longer beat, a grid of teams, or one shard for each team gain? What happens at twice the capacity?
 5. Does the full ledger, 4 billion coins on 126 machines with two real stores, carry `gateways` at 500,000 a second, with every zone up and with one down? Where does its time go?
-6. In turns with deabbc1e, what does the finished build gain on 63 machines? Does it get through twice its capacity, a frozen zone and a slow tenth?
+6. In turns with deabbc1e, what does the finished build gain on 63 machines? Does it get through twice its capacity, a frozen zone and a slow tenth? We then asked, on the same machines, whether the grid of 18 teams had made it worse.
