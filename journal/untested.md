@@ -35,6 +35,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
 | A node that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
 | `statement.csv` and some of the wallet's refusals do not name their asset. | [entry](fixed-bugs/lists-that-forgot-their-asset.md) |
+| On a crowded machine, many shards were handed over at once and had no leader for 5 s or more. Claims then lasted 12.7 s, in one run of `reshard-faults` of two. | [entry](decisions/ci-time.md#reshard-faults-among-sixteen-scenarios) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |

@@ -107,3 +107,11 @@ The other was `narrow_link`, whose slowest payment took 13.2 s against a limit o
 On the quiet machine, sixteen plays of the same build took 2.3 to 7.4 s. So it now runs alone, with the same limit, which adds over two minutes.
 We first wrote that the scene had run alone too. A second reader (a model) corrected that, and had its files put back on the disk.
 We guess that waits for a processor hide the link's slowness, and have neither traced that nor tried deabbc1e on crowded cores.
+
+## `reshard-faults` among sixteen scenarios
+
+It passed at 35d986b3 and failed at 549b0e4e, which has the same server. All 702 violations were claims that passed 10 s, the longest at 12.7, just after a cut had healed.
+Sixteen scenarios and the SDKs' tests shared the machine, and p99 was about 300 ms before the first fault, at 500 payments a second. A node lost its quorum of witnesses. Three others handed over their shards for slowness, and some shards then had no leader for 5 to 6 s.
+
+**This is not fixed.** Starvation is likely, but we did not measure it. Find out why those handovers took so long, and whether [haste](haste.md) or the newer scenarios add to the load.
+Giving each scenario four places in the queue, and not two, would probably avoid it. A second reader (a model) judged that this eases the test and could hide a fault of the handovers, so we did not.
