@@ -19,6 +19,7 @@ use tollgate_topology::{GroupId, NodeId, Now};
 pub(crate) const DEPUTY_FORMAT: u16 = 27;
 /// A follower learns that the cut is committed only with the next entry or heartbeat.
 const CUT_APPLIED_WITHIN: Duration = Duration::from_millis(500);
+/// After this long, a leader waits only for a deputy that keeps up with the log.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After any failure, a leader makes a shard's uploads itself for this long.
 const ALONE_FOR: Duration = Duration::from_secs(30);
@@ -45,12 +46,14 @@ impl Errand {
 /// A lane has one upload of a shard under way, since an outcome does not say whose it is.
 enum Job {
     Own,
-    Delegated { errand: Errand, deputy: NodeId, until: Now },
+    Delegated { errand: Errand, deputy: NodeId, since: Now },
     ForLeader { errand: Errand, leader: NodeId },
 }
 
 #[derive(Default)]
 pub(crate) struct Deputies {
+    /// See [`tollgate_ledger::UploadTuning::deputy_within`].
+    patience: Duration,
     jobs: BTreeMap<GroupId, Job>,
     /// Each shard whose last upload here has failed, or has lately done so, and until when it has no deputy.
     alone_until: BTreeMap<GroupId, Option<Now>>,
@@ -63,6 +66,10 @@ pub(crate) struct Deputies {
 }
 
 impl Deputies {
+    pub fn new(patience: Duration) -> Self {
+        Self { patience, ..Self::default() }
+    }
+
     /// Takes a leader's upload. Returns the errand, if it is to be sent to the `deputy`.
     pub fn begin(
         &mut self,
@@ -75,7 +82,7 @@ impl Deputies {
             self.outcomes.push((group, UploadOutcome::Failed));
         } else if let Some(deputy) = deputy.filter(|_| !self.alone_until.contains_key(&group)) {
             let errand = Errand::of(group, &upload);
-            self.jobs.insert(group, Job::Delegated { errand, deputy, until: now + ANSWER_WITHIN });
+            self.jobs.insert(group, Job::Delegated { errand, deputy, since: now });
             return Some((deputy, errand));
         } else {
             self.start(group, Job::Own, upload);
@@ -138,10 +145,14 @@ impl Deputies {
         self.outcomes.push((group, UploadOutcome::Stored { start, end }));
     }
 
-    pub fn tick(&mut self, now: Now) {
+    pub fn tick(&mut self, now: Now, do_voters_keep_up: impl Fn(GroupId) -> bool) {
         self.alone_until.retain(|_, until| until.is_none_or(|until| now < until));
-        let is_late = |job: &Job| matches!(job, Job::Delegated { until, .. } if now >= *until);
-        while let Some((&group, _)) = self.jobs.iter().find(|(_, job)| is_late(job)) {
+        let patience = self.patience;
+        let is_late = |group, job: &Job| {
+            matches!(*job, Job::Delegated { since, .. }
+                if now >= since + ANSWER_WITHIN && (now >= since + patience || !do_voters_keep_up(group)))
+        };
+        while let Some((&group, _)) = self.jobs.iter().find(|(group, job)| is_late(**group, job)) {
             self.take_back(group);
         }
     }

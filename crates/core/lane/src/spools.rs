@@ -3,6 +3,8 @@
 //! An outage of the archive fills all spools at once, so they share the memory. A shard may use what the others leave, and can
 //! always claim an equal share. Its oldest pages beyond that go to disk, on each of its nodes.
 
+use std::time::Duration;
+
 use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::History;
 use tollgate_topology::{GroupId, NodeId, Now, Route};
@@ -10,17 +12,21 @@ use tollgate_topology::{GroupId, NodeId, Now, Route};
 use crate::full_nodes::{FullNodes, members_of};
 use crate::message::LaneMessage;
 
+/// Backlogs wait for this long after the lane was last busy, since it is so only in bursts until it is overloaded.
+const BUSY_FOR: Duration = Duration::from_secs(2);
+
 pub(crate) struct Spools {
     /// The memory for all of them together.
     bytes: Option<u64>,
     /// Whether this node's disk is nearly full.
     is_disk_full: bool,
     full_disks: FullNodes,
+    busy_until: Now,
 }
 
 impl Spools {
     pub fn new(bytes: Option<u64>) -> Self {
-        Self { bytes, is_disk_full: false, full_disks: FullNodes::default() }
+        Self { bytes, is_disk_full: false, full_disks: FullNodes::default(), busy_until: Now::ZERO }
     }
 
     /// A shard's room until the first tick, and so while it replays its log. Few lanes have more shards than this allows for.
@@ -38,6 +44,14 @@ impl Spools {
 
     pub fn hear_disk_full(&mut self, now: Now, node: NodeId) {
         self.full_disks.hear(now, node, ());
+    }
+
+    /// Whether the payments have lately left nothing over for draining a backlog.
+    pub fn must_yield(&mut self, now: Now, is_lane_busy: bool) -> bool {
+        if is_lane_busy {
+            self.busy_until = now + BUSY_FOR;
+        }
+        now < self.busy_until
     }
 
     pub fn tick<'a, H: History + 'a>(&mut self, now: Now, shards: impl Iterator<Item = &'a mut Shard<H>>) {

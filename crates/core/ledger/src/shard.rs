@@ -288,6 +288,11 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.set_write_time(write_time));
     }
 
+    /// While this is set, a backlog in the spool is hardly drained.
+    pub fn put_payments_first(&mut self, is_lane_busy: bool) {
+        self.uploader.yields = is_lane_busy;
+    }
+
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {

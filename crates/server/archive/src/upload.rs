@@ -82,11 +82,11 @@ impl Archive {
     ///
     /// With no records it replaces the stream's one [`IdleMark`], so an idle shard adds no files.
     pub async fn append(&self, from: StreamCursor, records: Vec<Record>, watermark: u64) -> Result<Appended> {
-        self.add(&Addition::encode(self.ledger(), from, records, watermark).await?, None).await
+        Ok(self.add(&Addition::encode(self.ledger(), from, records, watermark).await?, None).await?.0)
     }
 
-    /// [`Self::append`], with a label for the segment if this call creates it.
-    pub(crate) async fn add(&self, addition: &Addition, label: Option<&str>) -> Result<Appended> {
+    /// [`Self::append`], with a label for the segment if this call creates it. Also returns whether it did.
+    pub(crate) async fn add(&self, addition: &Addition, label: Option<&str>) -> Result<(Appended, bool)> {
         let (ledger, &Addition { from, watermark, .. }) = (self.ledger(), addition);
         if from.epoch != self.epoch().number {
             return Err(BrokenRule("the cursor is of another epoch").into());
@@ -106,11 +106,13 @@ impl Archive {
             }
             let mark = frame::encode(ledger, &IdleMark { at: from, watermark });
             self.store.replace(&names::idle_mark(from.epoch, from.shard()), mark.into()).await?;
-            return Ok(Appended::Idle);
+            return Ok((Appended::Idle, false));
         };
 
         let name = names::segment(&from);
-        let header = if self.store.create_labelled(&name, file, label).await? {
+        let is_stored = self.has_own_segment(&header, label).await;
+        let is_created = !is_stored && self.store.create_labelled(&name, file, label).await?;
+        let header = if is_stored || is_created {
             header
         } else {
             let records = addition.records.clone();
@@ -123,7 +125,24 @@ impl Archive {
         }
         let end = header.end;
         self.note_last_segment(from);
-        self.confirm(&Written::Segment { start: from, end }).await.map(|()| Appended::TrimTo(end))
+        self.confirm(&Written::Segment { start: from, end }).await?;
+        Ok((Appended::TrimTo(end), is_created))
+    }
+
+    /// Whether an earlier attempt of this process has put this very segment in the bucket. Uploads are repeated when a store or
+    /// a voter is slow, and sending and reading the whole file each time would keep it so.
+    async fn has_own_segment(&self, header: &SegmentHeader, label: Option<&str>) -> bool {
+        if label.is_none() || self.store.is_directory() || !self.own_writes.note_sent(&header.start) {
+            return false;
+        }
+        let found = self.read_labelled_index::<Accepted>(&names::segment(&header.start)).await;
+        matches!(found, Ok(Some((index, writer))) if index.header == *header && writer.as_deref() == label)
+    }
+
+    /// Whether this is a bucket, and the span is over before the ledger began. A shard's first seal has about sixty such files,
+    /// which are empty unless the founder's clock was wrong.
+    fn is_prehistoric(&self, span: ExpirySpan) -> bool {
+        !self.store.is_directory() && span.start.saturating_add(span.seconds) <= self.ledger().founded()
     }
 
     /// Confirms a write that the caller will rely on. If the directory was unmounted for any part of the write, it went
@@ -142,7 +161,8 @@ impl Archive {
         Ok(self.store.discards_tables || self.labels_of(written).await?.is_some())
     }
 
-    /// The label of each of these files, or `None` unless the archive holds them all.
+    /// The label of each of these files, or `None` unless the archive holds them all. The last file of a seal stands for any
+    /// [prehistoric](Self::is_prehistoric) ones before it.
     pub(crate) async fn labels_of(&self, written: &Written) -> Result<Option<Vec<Option<String>>>> {
         match written {
             Written::Segment { start, end } => {
@@ -154,7 +174,9 @@ impl Archive {
                 Ok(found.map(|(_, label)| vec![label]))
             }
             &Written::Sealed { range, ref expiries } => {
-                let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
+                let mut spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
+                let last = spans.last().copied();
+                spans.retain(|&span| Some(span) == last || !self.is_prehistoric(span));
                 let label_of = |span| async move {
                     let name = names::sealed(&Coverage { epoch: self.epoch().number, range, span });
                     self.read_labelled_index::<AcceptedId>(&name).await.map(|it| it.map(|(_, label)| label))
@@ -194,17 +216,17 @@ impl Archive {
         expiries: Range<u32>,
         ids: Vec<AcceptedId>,
     ) -> Result<()> {
-        self.seal_labelled(range.into(), expiries, ids, None).await
+        self.seal_labelled(range.into(), expiries, ids, None).await.map(drop)
     }
 
-    /// [`Self::seal`], with a label for the files that this call creates.
+    /// [`Self::seal`], with a label for the files that this call creates. Returns whether it created them all.
     pub(crate) async fn seal_labelled(
         &self,
         range: FineRange,
         expiries: Range<u32>,
         mut ids: Vec<AcceptedId>,
         label: Option<&str>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
         if expiries.start < self.epoch().ids_from() {
             return Err(BrokenRule("those expiries belong to an earlier epoch").into());
@@ -221,8 +243,10 @@ impl Archive {
         })
         .await?;
         self.check_present().await?;
+        let mut has_created_all = !spans.is_empty();
         for &span in &spans {
-            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone(), label).await?;
+            let coverage = Coverage { epoch: self.epoch().number, range, span };
+            has_created_all &= self.seal_span(coverage, ids.clone(), label).await?;
         }
         self.confirm(&Written::Sealed { range, expiries: whole }).await?;
         // The next upload looks for the last of these files, and need not list its folder for that.
@@ -231,33 +255,44 @@ impl Archive {
             let bytes = size_of_val(&ranges[..]);
             self.sealed_ranges.insert(&folder, Arc::new(ranges), bytes);
         }
-        Ok(())
+        Ok(has_created_all)
     }
 
+    /// Returns whether it created the file.
     async fn seal_span(
         &self,
         coverage: Coverage,
         ids: Arc<Vec<AcceptedId>>,
         label: Option<&str>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (ledger, name) = (self.ledger(), names::sealed(&coverage));
         let (file, ids) = compute(move || {
             let ids: Vec<_> = ids.iter().filter(|row| coverage.covers(&row.id)).copied().collect();
             (table::encode(ledger, coverage, &ids), Arc::new(ids))
         })
         .await;
-        // Compare first, so that a list which is known to be disputed is not published.
-        let stored = self.list_sealed(coverage.epoch, coverage.span).await?;
-        for &range in stored.iter().filter(|range| range.overlaps(&coverage.range)) {
+        // Compare first, so that a list which is known to be disputed is not published. A folder has a file of every shard,
+        // so a bucket is listed only if a rival may have been there.
+        let has_no_rival =
+            self.own_writes.follows_fresh(coverage) || (ids.is_empty() && self.is_prehistoric(coverage.span));
+        let stored = match has_no_rival {
+            true => Arc::default(),
+            false => self.list_sealed(coverage.epoch, coverage.span).await?,
+        };
+        let rivals = Vec::from_iter(stored.iter().filter(|range| range.overlaps(&coverage.range)));
+        for &&range in &rivals {
             self.compare_sealed(coverage, &ids, range).await?;
         }
         if stored.contains(&coverage.range) {
-            return self.store.sync_name(&name).await;
+            return self.store.sync_name(&name).await.map(|()| false);
         }
-        if self.store.create_labelled(&name, file, label).await? {
-            return Ok(());
+        if !self.store.create_labelled(&name, file, label).await? {
+            return self.compare_sealed(coverage, &ids, coverage.range).await.map(|()| false);
         }
-        self.compare_sealed(coverage, &ids, coverage.range).await
+        if rivals.is_empty() && !self.store.is_directory() && !self.is_prehistoric(coverage.span) {
+            self.own_writes.note_fresh(coverage);
+        }
+        Ok(true)
     }
 
     async fn compare_sealed(

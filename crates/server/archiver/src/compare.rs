@@ -89,7 +89,7 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
             }
         }
         for folder in folders {
-            let comparison = stores.compare(&folder).await?;
+            let comparison = stores.compare_older(&folder, archiver.pace.upload_skew).await?;
             health.note_restored(comparison.restored);
             fault = fault.or(comparison.fault);
             sleep(archiver.pace.per_listing * comparison.requests as u32).await;

@@ -19,6 +19,7 @@ mod known_stores;
 mod lanes;
 mod location;
 mod lockers;
+mod neighbours;
 mod node_archive;
 mod notes;
 mod old_ids;

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub(crate) struct RoutinePace {
     /// The pause for each page of a listing, which has a thousand names.
     pub per_listing: Duration,
+    /// A younger file is not yet missed in a store.
+    pub upload_skew: Duration,
     /// The pause for each file that is looked at.
     pub per_file: Duration,
     /// The walk reads a file whole while it is within this rate. Of the others, it checks only the index.
@@ -20,6 +22,7 @@ pub(crate) struct RoutinePace {
 impl RoutinePace {
     pub const DIRECTORIES: Self = Self {
         per_listing: Duration::from_millis(200),
+        upload_skew: Duration::ZERO,
         per_file: Duration::from_millis(200),
         walk_bytes_per_s: (256 << 10) as f64,
         scrub_bytes_per_s: (1 << 20) as f64,
@@ -28,6 +31,7 @@ impl RoutinePace {
     /// For an archive of which any store is a bucket.
     pub const BUCKETS: Self = Self {
         per_listing: Duration::from_secs(30),
+        upload_skew: Duration::from_secs(120),
         per_file: Duration::from_secs(20),
         walk_bytes_per_s: (2 << 10) as f64,
         scrub_bytes_per_s: (2 << 10) as f64,

@@ -23,13 +23,15 @@
 //! still be [confirmed for reading](confirm_for_reading).
 //!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
-//! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
+//! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store. In a large
+//! cluster, [neighbours](crate::neighbours) stand in for the panel at most of those checks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
@@ -38,6 +40,7 @@ use tollgate_directory::{Genesis, NodeLifecycle, NodeRecord, View};
 use crate::archiver::Archiver;
 use crate::clones::ask_witnesses;
 use crate::health::Work;
+use crate::neighbours::{checks_per_turn, is_vouched_for, neighbours};
 use crate::node_archive::NodeArchive;
 use crate::peers::{ArchiveCall, Peers};
 use crate::zones::take_zones_in_turn;
@@ -50,12 +53,11 @@ const OTHERS_AT_ONCE: usize = 8;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// Without a limit, a mount that hangs would never count as lost.
 const PROBE_WITHIN: Duration = Duration::from_secs(30);
-/// The pause after a check that passed. Doubt shortens it, but not below the least.
+/// The pause after a check that passed. Doubt shortens it, but not below the least, which is longer in a large cluster.
 const USUAL_PAUSE: Duration = Duration::from_secs(10);
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
-/// The pause after a check that failed grows from the first to the longest.
+/// The pause after a check that failed grows from this to the least.
 const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// How long a check of one store waits to learn whether another is still the one that this node knew.
 const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
@@ -63,9 +65,18 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
     let NodeArchive { stores, locations, known, health, denial, .. } = &*archiver.archive;
     let (mut pause, mut pause_while_new, mut was_alone) = (FIRST_RETRY, Duration::ZERO, false);
-    let mut addressed = None;
+    let (mut addressed, mut checks, mut has_passed) = (None, archiver.settings.node.0, false);
     loop {
-        let (result, is_alone) = check(&archiver, number, &genesis, pause == LONGEST_RETRY).await;
+        let per_turn = checks_per_turn(members(&archiver.view.borrow()).len());
+        let least_pause = USUAL_PAUSE.min(per_turn * LEAST_PAUSE);
+        checks = checks.wrapping_add(1);
+        let whom = match has_passed && !checks.is_multiple_of(per_turn) {
+            true => Whom::Neighbour,
+            false if pause >= LEAST_PAUSE => Whom::PanelOrOthers,
+            false => Whom::Panel,
+        };
+        let (result, is_alone) = check(&archiver, number, &genesis, whom).await;
+        has_passed = result.is_ok() && !denial.is_awaited(number);
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
         // ended during the check, and a panel that then falls silent changes nothing.
         if result.is_ok() || (is_alone && was_alone) {
@@ -85,7 +96,7 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
                 _ = timeout(PROBE_WITHIN, archiver.archive.mend_for_opening(number)).await;
             }
             sleep(pause).await;
-            pause = (pause * 3 / 2).min(LONGEST_RETRY);
+            pause = (pause * 3 / 2).min(least_pause);
             continue;
         }
         health.note_over(Work::Connect(number));
@@ -106,17 +117,27 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
         pause_while_new =
             if is_new { (2 * pause_while_new).clamp(LEAST_PAUSE, USUAL_PAUSE) } else { Duration::ZERO };
         let whole = if is_new { pause_while_new } else { USUAL_PAUSE };
-        _ = timeout(whole - LEAST_PAUSE, stores.stores()[number].doubted()).await;
+        sleep(least_pause - LEAST_PAUSE).await;
+        _ = timeout(whole.saturating_sub(least_pause), stores.stores()[number].doubted()).await;
     }
 }
 
-/// Also returns whether the other nodes have a store that this one does not reach. Only a node that `has_waited`
-/// for the panel asks others, or each start of a large cluster would have every node ask every other.
+/// Who may confirm a store.
+#[derive(Clone, Copy, PartialEq)]
+enum Whom {
+    /// Or else the panel.
+    Neighbour,
+    Panel,
+    /// Only for a node that has waited for the panel, or each start of a large cluster would have every node ask every other.
+    PanelOrOthers,
+}
+
+/// Also returns whether the other nodes have a store that this one does not reach.
 async fn check(
     archiver: &Archiver,
     number: usize,
     genesis: &Genesis,
-    has_waited: bool,
+    whom: Whom,
 ) -> (Result<(), Error>, bool) {
     let (stores, store) = (&archiver.archive.stores, &archiver.archive.stores.stores()[number]);
     let probing = async {
@@ -129,6 +150,15 @@ async fn check(
     if probed.is_ok() {
         archiver.archive.lease.set_slowness(number, began.elapsed().min(PROBE_WITHIN));
     }
+    let asked = Instant::now();
+    let probed = match probed {
+        Ok(left) if whom == Whom::Neighbour && ask_a_neighbour(archiver, number, &left).await => {
+            store.confirm(left).await;
+            archiver.archive.lease.renew(number, asked);
+            return (Ok(()), false);
+        }
+        probed => probed,
+    };
     let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let forgotten = archiver.archive.known.why_forgotten(number);
@@ -162,7 +192,7 @@ async fn check(
         }
         Ok(left)
             if answers.blind.is_empty()
-                && has_waited
+                && whom == Whom::PanelOrOthers
                 && !is_replaced
                 && ask_everybody(archiver, number, left.probe).await =>
         {
@@ -192,6 +222,21 @@ async fn check(
         (result, _) => result,
     };
     (result, answers.has_other_archive())
+}
+
+/// A neighbour can only keep a store as it is: known, confirmed and believed.
+async fn ask_a_neighbour(archiver: &Archiver, number: usize, left: &LeftProbe) -> bool {
+    let (archive, view) = (&archiver.archive, archiver.view.borrow().clone());
+    if archive.known.identity(number).as_ref() != Some(&left.identity)
+        || !archive.stores.stores()[number].is_believed().await
+    {
+        return false;
+    }
+    let mut asks = Vec::new();
+    for peer in neighbours(archiver.settings.node, members(&view)) {
+        asks.push(ask(archiver, peer, number, Some(left.probe)).map(Option::flatten));
+    }
+    is_vouched_for(asks).await
 }
 
 /// The directory stands in for a silent panel, since it moves off dead nodes, and no cluster works without it. One node of

@@ -226,6 +226,7 @@ fn draw_tuning(rng: &mut SimRng) -> LaneTuning {
             due_at_bytes: rng.pick(&[2_000, 1 << 20]),
             max_bytes: rng.pick(&[1_000, 8_000, 1 << 20]),
             retry_after: rng.millis(100.0..=1_000.0),
+            deputy_within: Duration::ZERO,
         },
         seal: SealTuning { max_ids: rng.pick(&[0, 3, 1000]), retry_after: rng.millis(200.0..=2_000.0) },
         ..shipped

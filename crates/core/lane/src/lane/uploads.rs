@@ -26,12 +26,16 @@ impl<D: Disk + History + 'static> Lane<D> {
         let view = self.agent.view();
         let may_delegate = view.format.uses(DEPUTY_FORMAT)
             && view.has_team_leaders(self.replication, self.lanes.into())
-            && self.host.statuses().any(|it| it.group == group && it.lag < MOST_LAG);
+            && self.do_voters_keep_up(group);
         let mut shards = self.routes.iter().filter(|it| it.group != GroupId::DIRECTORY).enumerate();
         let (rank, route) = shards.find(|(_, it)| may_delegate && it.group == group)?;
         let mut voters = Vec::from_iter(route.membership.voters().map(|it| it.node));
         voters.sort_unstable();
         Some(voters[rank % voters.len()]).filter(|&it| it != self.me.node)
+    }
+
+    fn do_voters_keep_up(&self, group: GroupId) -> bool {
+        self.host.statuses().any(|it| it.group == group && it.lag < MOST_LAG)
     }
 
     pub(super) fn tick_deputies(&mut self, now: Now) {
@@ -42,7 +46,7 @@ impl<D: Disk + History + 'static> Lane<D> {
         });
         self.outbox
             .extend(refused.into_iter().map(|(to, errand)| (to, LaneMessage::ErrandDone(errand, None))));
-        deputies.tick(now);
+        deputies.tick(now, |group| self.do_voters_keep_up(group));
         self.deputies = deputies;
         self.tell_outcomes(now);
     }

@@ -6,6 +6,8 @@
 //!
 //! Load is even, so all shards would fill a segment at the same moment. Each therefore has a *phase*, which is its place among
 //! all IDs. It shifts the first upload that is due by time, and the first of a series that are due by size.
+//!
+//! A backlog is drained with what the payments leave over. While they keep the lane busy, a shard uploads little more than it accepts.
 
 use std::time::Duration;
 
@@ -30,7 +32,14 @@ pub struct UploadTuning {
     pub max_bytes: u64,
     /// The pause after an upload that failed.
     pub retry_after: Duration,
+    /// How long a leader waits for a deputy that keeps up with the log. A second upload beside a slow one only makes both slower.
+    pub deputy_within: Duration,
 }
+
+/// While payments come first, a backlog shrinks by at most this part of each upload...
+const DRAINED_PART: u64 = 8;
+/// ...but a shard still uploads once in this many intervals.
+const LONGEST_YIELD: u32 = 3;
 
 impl Default for UploadTuning {
     fn default() -> Self {
@@ -39,6 +48,7 @@ impl Default for UploadTuning {
             due_at_bytes: 8 << 20,
             max_bytes: 16 << 20,
             retry_after: Duration::from_secs(1),
+            deputy_within: Duration::from_secs(15),
         }
     }
 }
@@ -102,6 +112,10 @@ pub(crate) struct Uploader {
     pause_until: Now,
     /// Where the spool ended when the interval began. Records before it that are still in the spool are overdue.
     overdue_before: u64,
+    /// Payments need all that the lane has.
+    pub yields: bool,
+    /// The spool's size at the last cut, and the time.
+    last_cut: (u64, Now),
     /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
     /// Set if the last upload that reached the archive found other records, or a leader has said so of its own.
@@ -171,7 +185,13 @@ impl Uploader {
             || (spool.stats().records > 0 && spool.stats().size_bytes >= due_at_bytes);
         // A cut of its own would pass for a successor's.
         let may_not_cut = self.has_diverged(spool) && spool.cut.is_none() && spool.stats().records > 0;
-        if self.is_under_way || is_paused || !is_due || may_not_cut {
+        let size_bytes = spool.stats().size_bytes;
+        let must_yield = self.yields
+            && spool.cut.is_none()
+            && size_bytes > tuning.max_bytes
+            && size_bytes + tuning.max_bytes / DRAINED_PART < self.last_cut.0
+            && now < self.last_cut.1 + LONGEST_YIELD * tuning.interval;
+        if self.is_under_way || is_paused || !is_due || may_not_cut || must_yield {
             return None;
         }
         self.stepped_at = (position, spool.cut);
@@ -180,7 +200,7 @@ impl Uploader {
             None => {
                 let interval = tuning.interval.mul_f64(if self.due_at.is_some() { 1.0 } else { 1.0 - phase });
                 (self.due_at, self.was_early) = (Some(now + interval), is_early);
-                self.overdue_before = spool.end().position;
+                (self.overdue_before, self.last_cut) = (spool.end().position, (size_bytes, now));
                 let slice = state.read_spool(SpoolStart::Position(position), tuning.max_bytes);
                 let slice = slice.expect("that is its front");
                 if slice.end.position > position && !planted(Bug::UnloggedCut) {

@@ -160,6 +160,38 @@ fn a_backlog_drains_without_waiting_for_the_interval() {
     }
 }
 
+#[test]
+fn while_payments_come_first_a_backlog_drains_little_faster_than_they_arrive() {
+    let upload = UploadTuning { max_bytes: 2_000, ..UploadTuning::default() };
+    let spool = SpoolLimits { page_bytes: 500, ..SpoolLimits::default() };
+    let mut leader = TestLeader::with(LedgerTuning { spool, upload, ..LedgerTuning::default() });
+    // Returns how many payments were uploaded.
+    let drain = |leader: &mut TestLeader, now| {
+        let before = leader.shard.stats().spool.records;
+        for _ in 0..1000 {
+            if let Some(upload) = leader.shard.tick_spool(now, false) {
+                let start = upload.from.cursor(LedgerId([0; 16]), 0);
+                let Ok(segment) = Segment::cut(start, &upload.slice.records().unwrap(), 0) else { break };
+                leader.shard.finish_upload(now, UploadOutcome::Stored { start, end: segment.header.end });
+            }
+            leader.round();
+        }
+        before - leader.shard.stats().spool.records
+    };
+    (0..500).for_each(|nonce| _ = leader.mint(nonce));
+    leader.shard.put_payments_first(true);
+    let segment = drain(&mut leader, Duration::ZERO);
+    assert!((1..50).contains(&segment), "{segment}");
+
+    let uploaded = (500..700).map(|nonce| (leader.mint(nonce), drain(&mut leader, Duration::ZERO)).1).sum();
+    assert!((200..240 + segment).contains(&uploaded), "{uploaded}");
+    assert!(drain(&mut leader, 3 * upload.interval) > 0, "a shard with no payments of its own goes on too");
+
+    leader.shard.put_payments_first(false);
+    drain(&mut leader, 3 * upload.interval);
+    assert_eq!(leader.shard.stats().spool.records, 0);
+}
+
 /// A store that lets two racing creates both succeed would otherwise lose the records that only one of them has.
 #[test]
 fn a_new_leader_uploads_the_same_records_as_the_one_before() {

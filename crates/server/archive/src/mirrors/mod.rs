@@ -75,7 +75,7 @@ pub struct LeftProbe {
     pub is_write_only: bool,
     /// The node could not write, and has found this probe there. It may then only read.
     is_borrowed: bool,
-    /// A copy of the store that was taken since has the probe too, but with another stamp.
+    /// A copy of the store that was taken since has the probe too, but with another stamp. Only a directory's is used.
     stamp: String,
 }
 
@@ -233,7 +233,10 @@ impl Mirrors {
         let archive = store.opened().ok_or(Error::Untrusted)?;
         let probe = archive.leave_probe(node, slot).await?;
         // In this order, a copy that is mounted in between is never taken for the store of that identity.
-        let stamp = archive.store.quick_stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
+        let stamp = match archive.store.is_directory() {
+            true => archive.store.quick_stamp(&probe.name()).await?.ok_or(Error::Untrusted)?,
+            false => String::new(),
+        };
         let identity = archive.identity().await?;
         // A store that hangs must not keep this one from being confirmed.
         let others = self.stores.iter().filter(|other| other.number != store.number);

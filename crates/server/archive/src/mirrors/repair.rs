@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::{FutureExt, join_all};
 use tokio::time::{Instant, sleep};
 use tollgate_archive_rules::{AcceptedId, Epoch, Segment, StreamCursor, names};
@@ -15,6 +16,7 @@ use tollgate_payment::LedgerId;
 
 use super::Mirrors;
 use crate::archive::{compute, decode_json};
+use crate::store::Listed;
 use crate::{Archive, Depth, DueFile, Error, Extent, Result, Store, Walk, frame, table};
 
 /// A listing may have millions of names, in any order. So it is first summed up in this many buckets, and only the
@@ -78,6 +80,12 @@ impl Mirrors {
 
     /// Compares the names and sizes of the files below `folder`, and restores those that differ.
     pub async fn compare(&self, folder: &str) -> Result<Comparison> {
+        self.compare_older(folder, Duration::ZERO).await
+    }
+
+    /// Like [`Self::compare`], but it leaves alone a file that is younger than `age` in some store, since its writer may
+    /// be on the way to the others.
+    pub async fn compare_older(&self, folder: &str, age: Duration) -> Result<Comparison> {
         let hasher = &RandomState::new();
         let bucket = |name: &str| hasher.hash_one(name) as usize % BUCKETS;
         let sums = self.on_all(|archive| async move {
@@ -109,16 +117,22 @@ impl Mirrors {
         comparison.requests *= 2;
         let differing = &differing;
         let listings = self.on_all(|archive| async move {
-            let mut sizes = BTreeMap::new();
-            let keep = |name: String, size| {
-                if names::is_permanent(&name) && differing.contains(&bucket(&name)) {
-                    sizes.insert(name, size);
+            let (mut sizes, mut pages) = (BTreeMap::new(), archive.store.pages(folder));
+            while let Some(page) = pages.try_next().await? {
+                for Listed { name, size, modified } in page {
+                    if names::is_permanent(&name) && differing.contains(&bucket(&name)) {
+                        let is_young = modified.elapsed().unwrap_or_else(|ahead| ahead.duration()) < age;
+                        sizes.insert(name, (size, is_young));
+                    }
                 }
-            };
-            archive.store.visit(folder, keep).await.map(|()| sizes)
+            }
+            Ok(sizes)
         });
         let (listings, arrivals_end) = (listings.await?, Instant::now() + self.upload_skew);
-        let differs = |name: &&String| listings.iter().any(|it| it.get(*name) != listings[0].get(*name));
+        let differs = |name: &&String| {
+            listings.iter().any(|it| it.get(*name) != listings[0].get(*name))
+                && listings.iter().filter_map(|it| it.get(*name)).all(|(_, is_young)| !is_young)
+        };
         for name in BTreeSet::from_iter(listings.iter().flat_map(BTreeMap::keys).filter(differs)) {
             let mut outcome = self.restore(name).await;
             while matches!(outcome, Err(Error::OnlyInNewStore { .. })) && Instant::now() < arrivals_end {

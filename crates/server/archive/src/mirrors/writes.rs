@@ -11,6 +11,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tollgate_archive_rules::{Accepted, AcceptedId, Record, StreamCursor, Written, names};
 use tollgate_payment::Expiry;
 use tollgate_topology::{FineRange, GroupId, NodeId};
@@ -54,13 +55,13 @@ impl Mirrors {
         let addition = Addition::encode(ledger, from, records, watermark).await?;
         // A damaged file in one store must not cut the other writes short, since only they can repair it.
         let outcomes = self.copies(|store| store.add(&addition, Some(&label))).await?;
-        let outcomes = outcomes.into_iter().collect::<Result<Vec<_>>>()?;
+        let (outcomes, created): (Vec<_>, Vec<_>) = outcomes.into_iter().collect::<Result<_>>()?;
         drop(addition);
         if outcomes.iter().any(|outcome| *outcome != outcomes[0]) {
             return Err(Error::Mismatch { name: names::segment(&from) });
         }
         if let Appended::TrimTo(end) = outcomes[0] {
-            self.leave_receipt(writer, &Written::Segment { start: from, end }).await?;
+            self.leave_receipt(writer, &Written::Segment { start: from, end }, created).await?;
         }
         Ok(outcomes[0])
     }
@@ -75,8 +76,10 @@ impl Mirrors {
     ) -> Result<()> {
         self.check_sealed_below(range, expiries.start).await?;
         let label = writer.label();
-        self.on_all(|store| store.seal_labelled(range, expiries.clone(), ids.clone(), Some(&label))).await?;
-        self.leave_receipt(writer, &Written::Sealed { range, expiries }).await
+        let created = self
+            .on_all(|store| store.seal_labelled(range, expiries.clone(), ids.clone(), Some(&label)))
+            .await?;
+        self.leave_receipt(writer, &Written::Sealed { range, expiries }, created).await
     }
 
     /// Whether every store, as this node sees it, has what this very writer has written.
@@ -93,15 +96,25 @@ impl Mirrors {
         Ok(held.await?.into_iter().all(|holds| holds))
     }
 
-    async fn leave_receipt(&self, writer: Writer, written: &Written) -> Result<()> {
+    /// `created` says for each store whether the write has just created all its files there.
+    async fn leave_receipt(&self, writer: Writer, written: &Written, created: Vec<bool>) -> Result<()> {
         let name = &writer.receipt(written);
-        let left = self.on_all(|it| async move {
-            if it.is_labelled_by(writer, written).await? {
+        let leave = async |it: &Archive, is_created: bool| {
+            if is_created && it.own_writes.keeps_labels() {
+                return Ok(());
+            }
+            let is_labelled = it.is_labelled_by(writer, written).await?;
+            it.own_writes.set_keeps_labels(is_labelled);
+            if is_labelled {
                 return Ok(());
             }
             it.store.replace(name, frame::encode(it.ledger(), written).into()).await
-        });
-        left.await.map(drop)
+        };
+        self.check_all().await?;
+        let stores = self.stores.iter().zip(created);
+        let left =
+            Vec::from_iter(stores.map(|(store, is_created)| store.call(move |it| leave(it, is_created))));
+        try_join_all(left).await.map(drop)
     }
 
     /// Whether an operator has said that the files which no store has are lost for good.

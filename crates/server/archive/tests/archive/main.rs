@@ -11,6 +11,7 @@ mod memory;
 mod mirrors;
 mod programs;
 mod recent;
+mod requests;
 mod rotten_files;
 mod scrub;
 mod slow_stores;
