@@ -82,6 +82,7 @@
 - [The index](index.md)
 - [An invoice is a reference](invoices.md)
 - [Replacing the issuer](issuer-rotation.md)
+- [The Java SDK](java-sdk.md)
 - [Calls keep their connections](kept-connections.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)
