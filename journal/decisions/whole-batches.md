@@ -94,7 +94,7 @@ The first change alone then passed 1,500 seeds in format 27, 500 in format 26, a
 5. It sends all such replies when it splits or steps down, when it knows no leader for a grant, and when its lane gets a route. A leader that steps down sends a route to each lane that sent it a grant in the last two ticks.
 6. Any answer of the home but `Busy` ends the validator's quiet calls. Each counts as a write of the input's shard, and is owed a reply only from 60 ms on.
 7. The home forgets a quiet Offer when it takes it up. It ignores a `CommitOffer` for a payment in its queue, answers `accepted` from its history, and otherwise asks for the Commit.
-8. When a tick sends such a reply, the lane probes the payment's home, unless that shard's leader has itself sent grants here in the last two ticks. Nothing else would show it that the leader has died.
+8. When a tick sends such a reply, the lane probes the payment's home, unless that shard's leader has itself sent grants to this lane in the last two ticks. Nothing else would show it that the leader has died.
 
 ## The stages that remain
 

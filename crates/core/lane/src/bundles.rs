@@ -1,4 +1,4 @@
-//! Gives each node one message a turn for all its shards, in a cluster whose teams have one leader each.
+//! Gives each node one message of requests a turn for all its shards, and one of replies, in a cluster whose teams have one leader each.
 //!
 //! Such a leader passes on every message of its followers, and a message costs it more than a request does. Settles alone do not make a
 //! message. They wait briefly for the next requests that are urgent.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tollgate_ledger::{Requester, Requests};
+use tollgate_ledger::{Requester, Requests, ShardReply};
 use tollgate_topology::{GroupId, NodeId, Now};
 
 use crate::LaneMessage;
@@ -15,11 +15,14 @@ use crate::LaneMessage;
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// A bundle takes no part that would bring it over this size.
 const FULL_BYTES: usize = 128 << 10;
+const FULL_REPLIES: usize = 2048;
 
 pub(crate) struct Bundles {
     me: Requester,
     pub is_used: bool,
+    pub is_held: bool,
     open: BTreeMap<NodeId, OpenBundle>,
+    replies: BTreeMap<NodeId, OpenReplies>,
     /// When they must all leave.
     due: Option<Now>,
 }
@@ -30,9 +33,16 @@ struct OpenBundle {
     size_bytes: usize,
 }
 
+struct OpenReplies {
+    to: Requester,
+    parts: Vec<(GroupId, Vec<(u64, ShardReply)>)>,
+    count: usize,
+    has_backpressure: bool,
+}
+
 impl Bundles {
     pub fn new(me: Requester, is_used: bool) -> Self {
-        Self { me, is_used, open: BTreeMap::new(), due: None }
+        Self { me, is_used, is_held: false, open: BTreeMap::new(), replies: BTreeMap::new(), due: None }
     }
 
     /// Puts the message into a bundle, or else into `outbox`.
@@ -59,13 +69,31 @@ impl Bundles {
                 bundle.size_bytes += requests.size_bytes();
                 bundle.parts.push((group, requests));
             }
+            LaneMessage::Replies { group, to: requester, replies, has_backpressure }
+                if self.is_used && to == requester.node && to != self.me.node =>
+            {
+                let new = || OpenReplies { to: requester, parts: Vec::new(), count: 0, has_backpressure };
+                let bundle = self.replies.entry(to).or_insert_with(new);
+                if bundle.to != requester || bundle.count + replies.len() > FULL_REPLIES {
+                    outbox.extend(std::mem::replace(bundle, new()).close().map(|it| (to, it)));
+                }
+                (bundle.count, bundle.has_backpressure) = (bundle.count + replies.len(), has_backpressure);
+                bundle.parts.push((group, replies));
+                self.due = Some(now);
+            }
+            // A redirect must follow the replies that it explains.
+            LaneMessage::Route { .. } => {
+                let replies = self.replies.remove(&to).and_then(|mut it| it.close());
+                outbox.extend(replies.into_iter().chain([message]).map(|it| (to, it)));
+            }
             _ => outbox.push((to, message)),
         }
     }
 
     /// Call it at the end of each turn.
     pub fn flush(&mut self, now: Now, outbox: &mut Vec<(NodeId, LaneMessage)>) {
-        if self.due.take_if(|due| *due <= now).is_some() {
+        if !self.is_held && self.due.take_if(|due| *due <= now).is_some() {
+            self.replies.retain(|&to, bundle| bundle.close().map(|it| outbox.push((to, it))).is_some());
             self.open.retain(|&to, bundle| bundle.close(self.me).map(|it| outbox.push((to, it))).is_some());
         }
     }
@@ -82,12 +110,20 @@ impl OpenBundle {
     }
 }
 
+impl OpenReplies {
+    fn close(&mut self) -> Option<LaneMessage> {
+        let (to, has_backpressure, parts) = (self.to, self.has_backpressure, std::mem::take(&mut self.parts));
+        self.count = 0;
+        (!parts.is_empty()).then_some(LaneMessage::ReplyBundle { to, parts, has_backpressure })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
     use tollgate_ledger::{Op, Read, ShardRequest, Waiting, Write};
     use tollgate_payment::PaymentId;
-    use tollgate_topology::ClientId;
+    use tollgate_topology::{ClientId, IdRange, Route};
 
     use super::*;
 
@@ -131,6 +167,28 @@ mod tests {
         assert_eq!(bundles.deadline(), Some(2 * LONGEST_WAIT));
         assert_eq!(turn(&mut bundles, 2 * LONGEST_WAIT, &[]), [bundle(2, &[&settle, &settle])]);
         assert_eq!(bundles.deadline(), None);
+    }
+
+    #[test]
+    fn held_replies_share_a_message_unless_a_redirect_or_another_start_comes_between() {
+        let (mut bundles, mut sent, node) = (Bundles::new(ME, true), Vec::new(), NodeId(2));
+        let replies = |shard: u32, validator| LaneMessage::Replies {
+            group: GroupId::shard(shard << 16, 0),
+            to: Requester { node, validator, ..ME },
+            replies: vec![(shard.into(), ShardReply::Elsewhere)],
+            has_backpressure: true,
+        };
+        let (group, membership) = (GroupId::shard(0, 0), Default::default());
+        let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: None };
+        let redirect = LaneMessage::Route { lane: 0, route, serving: false };
+        let all = [replies(1, 8), replies(2, 8), redirect, replies(3, 8), replies(4, 9), replies(5, 9)];
+        for (turn, message) in (1..).zip(&all) {
+            bundles.is_held = turn < all.len();
+            bundles.send(Now::ZERO, node, message.clone(), &mut sent);
+            bundles.flush(Now::ZERO, &mut sent);
+        }
+        let parts = Vec::from_iter(sent.into_iter().map(|(_, it)| Vec::from_iter(it.unbundle())));
+        assert_eq!(parts, [&all[..2], &all[2..3], &all[3..4], &all[4..]]);
     }
 
     #[test]

@@ -130,6 +130,12 @@ pub enum LaneMessage {
     Errand(Errand),
     /// It has the bounds of the segment, if that is stored and witnessed.
     ErrandDone(Errand, Option<Box<[StreamCursor; 2]>>),
+    /// Since format 27. It stands for a [`Self::Replies`] for each part, in order.
+    ReplyBundle {
+        to: Requester,
+        parts: Vec<(GroupId, Vec<(u64, ShardReply)>)>,
+        has_backpressure: bool,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -174,18 +180,19 @@ impl LaneMessage {
 
     /// The messages that a bundle stands for, or else this one.
     pub fn unbundle(self) -> impl Iterator<Item = Self> {
-        let (bundle, other) = match self {
-            Self::Bundle { from, parts } => (
-                Some(parts.into_iter().map(move |(group, requests)| Self::Requests {
-                    group,
-                    from,
-                    requests,
-                })),
-                None,
-            ),
-            other => (None, Some(other)),
-        };
-        bundle.into_iter().flatten().chain(other)
+        let (mut of_requests, mut of_replies, mut other) = (None, None, None);
+        match self {
+            Self::Bundle { from, parts } => {
+                let part = move |(group, requests)| Self::Requests { group, from, requests };
+                of_requests = Some(parts.into_iter().map(part));
+            }
+            Self::ReplyBundle { to, parts, has_backpressure } => {
+                let part = move |(group, replies)| Self::Replies { group, to, replies, has_backpressure };
+                of_replies = Some(parts.into_iter().map(part));
+            }
+            message => other = Some(message),
+        }
+        of_requests.into_iter().flatten().chain(of_replies.into_iter().flatten()).chain(other)
     }
 
     /// A node with `n` lanes hands it to lane `lane_key % n`.
@@ -203,6 +210,7 @@ impl LaneMessage {
             | Self::Locate { group, .. }
             | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
+            | Self::ReplyBundle { to: Requester { lane, .. }, .. }
             | Self::Recalled { asker: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Abandon { lane, .. }
@@ -278,6 +286,7 @@ impl LaneMessage {
             Self::Requests { .. }
                 | Self::Bundle { .. }
                 | Self::Replies { .. }
+                | Self::ReplyBundle { .. }
                 | Self::Recall { .. }
                 | Self::Recalled { .. }
                 | Self::Probe { .. }

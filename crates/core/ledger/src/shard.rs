@@ -1,6 +1,6 @@
 //! A shard as the state machine of its Raft group, and its periodic work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
@@ -166,8 +166,7 @@ impl<H: History> Shard<H> {
         let proposer = self.proposer.as_mut().expect("only a leader takes requests");
         // The node that took the request has yet to hear of the revocation. Another will tell the client.
         if self.state.is_revoked(request.client) && request.op.begins_work() {
-            let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
-            return proposer.replies.entry(from).or_default().push(refusal);
+            return proposer.replies.push(from, request.call, ShardReply::Busy(RetryReason::NotValidating));
         }
         // An Offer and the messages that complete it are one request's worth of load.
         if !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. }) {
@@ -190,7 +189,7 @@ impl<H: History> Shard<H> {
         };
         let reply = known.unwrap_or(ShardReply::Busy(RetryReason::NoMajority));
         if let Some(proposer) = &mut self.proposer {
-            proposer.replies.entry(from).or_default().push((request.call, reply));
+            proposer.replies.push(from, request.call, reply);
         }
     }
 
@@ -230,8 +229,8 @@ impl<H: History> Shard<H> {
     }
 
     pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, ShardReply)>)> + use<H> {
-        let own = self.proposer.as_mut().map(|proposer| std::mem::take(&mut proposer.replies));
-        std::mem::take(&mut self.parting).into_iter().chain(own.into_iter().flatten())
+        let own = self.proposer.as_mut().map(|proposer| proposer.replies.take());
+        self.parting.take().into_iter().chain(own.into_iter().flatten())
     }
 
     /// The grants to send to the homes of their payments, each with the client that it is for.
@@ -244,10 +243,14 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.reveal_due(Now::MAX));
     }
 
-    /// After a tick: a prefix of each home that seems not to have acted on a grant, and the nodes that have lately sent grants here.
-    pub fn late_homes(&self) -> Option<(&[u32], BTreeSet<NodeId>)> {
-        let proposer = self.proposer.as_ref().filter(|it| !it.late_homes.is_empty())?;
-        Some((&proposer.late_homes, proposer.granters.nodes().collect()))
+    /// After a tick: a prefix of each home that seems not to have acted on a grant.
+    pub fn late_homes(&self) -> &[u32] {
+        self.proposer.as_ref().map_or(&[], |it| &it.late_homes)
+    }
+
+    /// The nodes that have lately sent grants here, with many repeats.
+    pub fn granters(&self) -> impl Iterator<Item = NodeId> {
+        self.proposer.iter().flat_map(|it| it.granters.nodes())
     }
 
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again
@@ -510,9 +513,7 @@ impl<H: History> StateMachine for Shard<H> {
         self.set_write_time(self.write_time);
         self.is_stalled = false;
         self.uploader.check(None);
-        for (to, replies) in closed.map(Proposer::close).unwrap_or_default() {
-            self.parting.entry(to).or_default().extend(replies);
-        }
+        self.parting.append(closed.map(Proposer::close).unwrap_or_default());
     }
 
     fn set_stalled(&mut self, is_stalled: bool) {

@@ -138,25 +138,33 @@ impl Teams {
 
     /// The relays that could come next on the way from `me` to `to`.
     pub fn stages(&self, me: NodeId, to: NodeId) -> [(Stage, [Option<NodeId>; 2]); 3] {
-        let hubs = self.hub_of(me).zip(self.hub_of(to)).filter(|(own, last)| own != last);
+        let teams = self.index.get(&me).zip(self.index.get(&to)).filter(|(own, last)| own != last);
+        let hubs = teams.map(|(&own, &last)| (self.teams[own].leader, self.teams[last].leader));
         [
             (Stage::OwnHub, [hubs.map(|(own, _)| own).filter(|&own| own != me), None]),
-            (Stage::Corner, self.corners(me, to)),
+            (Stage::Corner, teams.map_or([None; 2], |(&own, &last)| self.corners_between(own, last))),
             (Stage::LastHub, [hubs.map(|(_, last)| last).filter(|&last| last != to), None]),
         ]
     }
 
     pub fn place_of(&self, node: NodeId) -> Option<Place> {
-        let index = *self.index.get(&node)?;
-        Some(Place { row: index / self.columns(), column: index % self.columns() })
+        Some(self.place_at(*self.index.get(&node)?))
+    }
+
+    fn place_at(&self, index: usize) -> Place {
+        Place { row: index / self.columns(), column: index % self.columns() }
     }
 
     /// The hubs that can relay between the teams of two nodes: the one in the sender's row, and the one in its column. There are
     /// none if the teams share a row or a column.
     pub fn corners(&self, from: NodeId, to: NodeId) -> [Option<NodeId>; 2] {
+        self.stages(from, to)[1].1
+    }
+
+    fn corners_between(&self, from: usize, to: usize) -> [Option<NodeId>; 2] {
         let at = |row, column| self.teams.get(row * self.columns() + column).map(|team: &Team| team.leader);
-        match (self.place_of(from), self.place_of(to)) {
-            (Some(from), Some(to)) if from.row != to.row && from.column != to.column => {
+        match (self.place_at(from), self.place_at(to)) {
+            (from, to) if from.row != to.row && from.column != to.column => {
                 [at(from.row, to.column), at(to.row, from.column)]
             }
             _ => [None, None],

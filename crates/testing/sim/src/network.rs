@@ -315,7 +315,7 @@ fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
             .iter()
             .map(|it| LaneMessage::Requests { group, from, requests: [it].into_iter().collect() })
             .collect(),
-        LaneMessage::Bundle { .. } => {
+        LaneMessage::Bundle { .. } | LaneMessage::ReplyBundle { .. } => {
             message.clone().unbundle().filter_map(|it| one_by_one(&it)).flatten().collect()
         }
         LaneMessage::Replies { group, to, ref replies, has_backpressure } => replies

@@ -49,6 +49,9 @@ fn cost(input: &SimInput) -> f64 {
             parts.iter().flat_map(|(_, requests)| requests.views()).count() as f64
         }
         SimInput::Message(_, LaneMessage::Replies { replies, .. }) => REPLY * replies.len() as f64,
+        SimInput::Message(_, LaneMessage::ReplyBundle { parts, .. }) => {
+            REPLY * parts.iter().map(|(_, replies)| replies.len()).sum::<usize>() as f64
+        }
         SimInput::Message(_, message) => {
             REPLICATED_BYTE * borsh::object_length(message).expect("a message has a length") as f64
         }

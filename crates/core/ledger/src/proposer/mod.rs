@@ -19,11 +19,12 @@ mod pace;
 mod parking;
 mod queue;
 mod quota;
+mod replies;
 mod spenders;
 mod timekeeper;
 mod turn;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tollgate_coins::CoinTag;
@@ -46,6 +47,8 @@ use self::parking::{Awaited, Parked, Parking};
 use self::queue::{Queue, Sender};
 pub use self::quota::CoinQuota;
 use self::quota::Growth;
+pub(crate) use self::replies::Replies;
+use self::replies::ReplyTo;
 use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
@@ -92,21 +95,6 @@ pub struct ShardStats {
     pub spool: SpoolStats,
     /// Some record has waited in the spool for at least this long.
     pub archive_lag: Duration,
-}
-
-/// Replies that are ready, for each requester in the order in which they came about.
-pub(crate) type Replies = BTreeMap<Requester, Vec<(u64, ShardReply)>>;
-
-#[derive(Clone, Copy)]
-struct ReplyTo(Option<(Requester, u64)>);
-
-impl ReplyTo {
-    fn reply(self, replies: &mut Replies, reply: ShardReply) {
-        if let Some((requester, call)) = self.0 {
-            // A team's leader has a few dozen for each of its followers in a turn.
-            replies.entry(requester).or_insert_with(|| Vec::with_capacity(32)).push((call, reply));
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -195,7 +183,7 @@ impl Proposer {
             granters: Granters::default(),
             late_homes: Vec::new(),
             tuning,
-            replies: Replies::new(),
+            replies: Replies::default(),
             grants: Vec::new(),
             arrivals: None,
             queue: Queue::default(),

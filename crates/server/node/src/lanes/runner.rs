@@ -176,14 +176,14 @@ impl<'a> LaneRunner<'a> {
             Some(stop) => stop <= now,
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
-        self.turn(mailbox, turn, may_make_entries);
+        self.turn(mailbox, turn, may_make_entries, stop.is_some());
         mailbox.hurry_replication(stop.is_some() || self.shared.meters.is_in_haste.load(Relaxed));
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
     }
 
-    fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool) {
+    fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool, is_on_beat: bool) {
         self.lane.hold_proposals(!may_make_entries);
         if may_make_entries {
             self.last_entries = Instant::now();
@@ -203,6 +203,7 @@ impl<'a> LaneRunner<'a> {
         }
         let may_commit =
             inputs.iter().any(|input| matches!(input, LaneInput::Event(LaneEvent::MarkReply(_))));
+        self.lane.hold_bundles(is_on_beat && turn != Turn::Round && !may_commit);
         inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;

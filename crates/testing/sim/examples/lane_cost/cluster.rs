@@ -220,7 +220,7 @@ impl Node {
             message.serialize(buffer).unwrap();
             let kind = match message {
                 LaneMessage::Requests { .. } | LaneMessage::Bundle { .. } => "requests",
-                LaneMessage::Replies { .. } => "replies",
+                LaneMessage::Replies { .. } | LaneMessage::ReplyBundle { .. } => "replies",
                 _ => "replication and others",
             };
             sent.push(Sent { to, kind, may_relay: message.may_relay(), length: buffer.len() - start });
