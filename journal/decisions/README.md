@@ -66,6 +66,7 @@
 - [One policy on overload: a first attempt](flow.md)
 - [When to flush, and when to relay](flush-policy.md)
 - [Follow or scatter](follow-or-scatter.md)
+- [Freezing and seizing](freezes.md)
 - [Fuzzing](fuzzing.md)
 - [SDKs for Go and TypeScript](go-and-typescript.md)
 - [Workloads for the hard cases](hard-workloads.md)

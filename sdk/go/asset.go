@@ -19,6 +19,10 @@ type AssetInfo struct {
 	Decimals int   `json:"decimals"`
 	Issuer   Owner `json:"issuer"`
 	Redeemer Owner `json:"redeemer"`
+	// Authority freezes and thaws its owners. It is zero if nobody can.
+	Authority Owner `json:"authority,omitzero"`
+	// MaySeize says whether that authority may spend a frozen owner's coins.
+	MaySeize bool `json:"may_seize,omitzero"`
 }
 
 var (
@@ -41,13 +45,17 @@ func (a Asset) parameter() string {
 	return "&asset=" + url.QueryEscape(string(a))
 }
 
-// authority signs an asset's mints, or its redemptions. It is zero for an asset that the ledger did not list.
+// authority signs an asset's mints, its redemptions or its seizures. It is zero if the ledger listed nobody for that.
 func (l Ledger) authority(asset Asset, kind Kind) Owner {
 	var listed AssetInfo
 	if i := slices.IndexFunc(l.Assets, func(it AssetInfo) bool { return it.Code == asset }); i >= 0 {
 		listed = l.Assets[i]
 	}
 	switch {
+	case kind == KindSeize && listed.MaySeize:
+		return listed.Authority
+	case kind == KindSeize:
+		return Owner{}
 	case kind == KindRedeem && listed.Redeemer != listed.Issuer:
 		return listed.Redeemer
 	case asset != "":
@@ -58,7 +66,7 @@ func (l Ledger) authority(asset Asset, kind Kind) Owner {
 
 func missingSigner(owner Owner) error {
 	if owner == (Owner{}) {
-		return errors.New("the ledger had no such asset when it was asked")
+		return errors.New("the ledger had no such asset when it was asked, or the asset allows no seizure")
 	}
 	return fmt.Errorf("the payment needs the key or the policy of %s", owner.Address())
 }

@@ -24,11 +24,12 @@ const maxOutputsThatFollow = 8
 // Kind says whether a payment moves, makes or destroys money.
 type Kind uint8
 
-// The issuer signs mints and redemptions.
+// The issuer signs mints and redemptions. Only the freeze authority signs a seizure.
 const (
 	KindTransfer Kind = iota
 	KindMint
 	KindRedeem
+	KindSeize
 )
 
 // Placement picks a payment's shard. It is a hint for speed, and never changes an answer.
@@ -93,6 +94,13 @@ func Redeem(inputs []Coin, change []Output, expiry time.Time) Draft {
 	return draft
 }
 
+// Seize moves frozen owners' coins of one asset.
+func Seize(inputs []Coin, outputs []Output, expiry time.Time) Draft {
+	draft := Transfer(inputs, outputs, expiry)
+	draft.Kind = KindSeize
+	return draft
+}
+
 // Pay takes the largest coins of each asset until they cover the outputs, and gives the rest to changeTo.
 func Pay(coins []Coin, outputs []Output, changeTo Owner, expiry time.Time) (Draft, error) {
 	due, fits := sums(outputs)
@@ -148,7 +156,7 @@ var errOverflow = reject("overflow", "a sum reaches 2^64")
 
 func (d Draft) checkHeader(referenceBytes, inputs, outputs int) error {
 	switch {
-	case d.Kind > KindRedeem || d.Placement > Follow:
+	case d.Kind > KindSeize || d.Placement > Follow:
 		return reject("malformed", "the kind or the placement is unknown")
 	case referenceBytes > MaxReferenceBytes:
 		return reject("reference_too_long", "a reference has at most 64 bytes")
@@ -184,7 +192,7 @@ func (d Draft) checkShape() error {
 	case d.Kind != KindRedeem && len(d.Outputs) == 0:
 		return reject("no_outputs", "the payment needs an output")
 	case d.Kind != KindTransfer && len(assets) > 1:
-		return reject("mixed_assets", "a mint or a redemption has one asset")
+		return reject("mixed_assets", "a mint, a redemption or a seizure has one asset")
 	}
 	seen := map[CoinID]bool{}
 	for i, input := range d.Inputs {
@@ -205,7 +213,7 @@ func (d Draft) checkMoney() error {
 		return &RejectionError{"zero_amount", "an amount is zero", empty}
 	case !inFits || !outFits:
 		return errOverflow
-	case d.Kind == KindTransfer && !maps.Equal(in, out), d.Kind == KindRedeem && in[d.Inputs[0].Asset] <= out[d.Inputs[0].Asset]:
+	case (d.Kind == KindTransfer || d.Kind == KindSeize) && !maps.Equal(in, out), d.Kind == KindRedeem && in[d.Inputs[0].Asset] <= out[d.Inputs[0].Asset]:
 		return reject("unbalanced", "the sums of the inputs and outputs do not fit the kind")
 	case slices.ContainsFunc(d.Outputs, func(output Output) bool { return output.Owner.isWeak() }):
 		return reject("weak_owner", "anybody could sign for an output's owner")

@@ -31,7 +31,7 @@ func TestAssetsAreNeverAdded(t *testing.T) {
 
 func TestEachAssetHasItsIssuerAndItsRedeemer(t *testing.T) {
 	founder, one, two, ledger := testLedger.Issuer, testKey(1).Owner(), testKey(2).Owner(), testLedger
-	ledger.Assets = []AssetInfo{{"", 0, founder, one}, {"EUR", 2, one, two}}
+	ledger.Assets = []AssetInfo{{Issuer: founder, Redeemer: one}, {Code: "EUR", Decimals: 2, Issuer: one, Redeemer: two}}
 	for asset, want := range map[Asset][]Owner{"": {founder, one}, "EUR": {one, two}, "USD": {{}, {}}} {
 		mint := must(Mint([]Output{{two, 1, asset}}, time.Now()).Seal())
 		redemption := must(Redeem(mint.Coins(), nil, time.Now()).Seal())

@@ -20,7 +20,7 @@ var bigEndian = binary.BigEndian
 
 // version is 2 only for a payment that needs it, so that each payment has one encoding.
 func (d Draft) version() byte {
-	if d.Key != [keyBytes]byte{} || slices.Max(append(d.assets(), "")) != "" {
+	if d.Kind == KindSeize || d.Key != [keyBytes]byte{} || slices.Max(append(d.assets(), "")) != "" {
 		return 2
 	}
 	return 1
@@ -74,6 +74,9 @@ func decodeBody(encoded []byte) (*Payment, error) {
 		Placement: Placement(header[2]),
 		Nonce:     bigEndian.Uint64(header[8:]),
 		Expiry:    time.Unix(int64(bigEndian.Uint32(header[16:])), 0),
+	}
+	if d.Kind == KindSeize && version == 1 {
+		return nil, reject("malformed", "a seizure is of version 2")
 	}
 	referenceBytes, inputs, outputs := int(header[3]), int(bigEndian.Uint16(header[4:])), int(bigEndian.Uint16(header[6:]))
 	if err := d.checkHeader(referenceBytes, inputs, outputs); err != nil {

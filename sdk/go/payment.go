@@ -59,10 +59,11 @@ func (p *Payment) Coins() []Coin {
 }
 
 // Signers are the inputs' distinct owners, and then the asset's issuer for a mint, or its redeemer for a redemption.
+// A seizure has only the freeze authority.
 func (p *Payment) Signers(ledger Ledger) []Owner {
 	var signers []Owner
 	for _, input := range p.draft.Inputs {
-		if !slices.Contains(signers, input.Owner) {
+		if p.draft.Kind != KindSeize && !slices.Contains(signers, input.Owner) {
 			signers = append(signers, input.Owner)
 		}
 	}
@@ -99,7 +100,7 @@ func (p *Payment) WithSignatures(ledger Ledger, signatures ...[]byte) (*SignedPa
 	}
 	for i, signer := range signers {
 		if !ed25519.Verify(signer[:], message, signatures[i]) {
-			input := slices.IndexFunc(p.draft.Inputs, func(coin Coin) bool { return coin.Owner == signer })
+			input := slices.IndexFunc(p.draft.Inputs, func(coin Coin) bool { return coin.Owner == signer && p.draft.Kind != KindSeize })
 			return nil, &RejectionError{"bad_signature", "the signature of " + signer.Address() + " is wrong", input}
 		}
 	}

@@ -28,12 +28,14 @@ func same[T any](t *testing.T, got, want T) {
 	}
 }
 
-// vectors reads one section of docs/vectors.json, with that of version 2.
+// vectors reads one section of docs/vectors.json, with those of version 2 and of seizures.
 func vectors[T any](section string) (value T) {
 	var all map[string]json.RawMessage
 	must(0, json.Unmarshal(must(os.ReadFile("../../docs/vectors.json")), &all))
-	if more, has := all[section+"_v2"]; has {
-		all[section] = slices.Concat(bytes.TrimSuffix(all[section], []byte("]")), []byte(","), more[1:])
+	for _, name := range []string{section + "_v2", map[string]string{"valid": "seizures", "invalid": "invalid_seizures"}[section]} {
+		if more, has := all[name]; has {
+			all[section] = slices.Concat(bytes.TrimSuffix(all[section], []byte("]")), []byte(","), more[1:])
+		}
 	}
 	must(0, json.Unmarshal(all[section], &value))
 	return value
@@ -41,7 +43,9 @@ func vectors[T any](section string) (value T) {
 
 var testLedger = func() Ledger {
 	ledger := vectors[Ledger]("ledger")
-	ledger.Assets = []AssetInfo{{"EUR", 2, ledger.Issuer, ledger.Issuer}, {"USD", 2, ledger.Issuer, ledger.Issuer}}
+	for _, code := range []Asset{"", "EUR", "USD"} {
+		ledger.Assets = append(ledger.Assets, AssetInfo{code, 2, ledger.Issuer, ledger.Issuer, ledger.Issuer, true})
+	}
 	return ledger
 }()
 
@@ -65,7 +69,7 @@ func TestValidPayments(t *testing.T) {
 	}]("valid") {
 		t.Run(v.Name, func(t *testing.T) {
 			f := v.Fields
-			kind := Kind(slices.Index([]string{"transfer", "mint", "redeem"}, f.Kind))
+			kind := Kind(slices.Index([]string{"transfer", "mint", "redeem", "seize"}, f.Kind))
 			placement := Placement(slices.Index([]string{"scatter", "follow"}, f.Placement))
 			draft := Draft{kind, placement, f.Nonce, time.Unix(f.Expiry, 0), f.Inputs, f.Outputs, f.Reference, [16]byte(append(f.Key, make([]byte, 16)...))}
 			signed := must(draft.Sign(testLedger, testKey(2), testKey(1), testKey(0)))

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Archive, ArchiveLimits};
-use tollgate_payment::{Address, Appointment, Issuer, Ledger, LedgerId, PublicKey, Rotation, SecretKey};
+use tollgate_payment::{Address, Appointment, Asset, Charter, Issuer, Ledger, LedgerId, Rotation, SecretKey};
 use tollgate_pki::write_private;
 use toml::Table;
 
@@ -62,6 +62,12 @@ pub struct Args {
     /// On one machine, or with --issuer, it is the issuer]
     #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key, conflicts_with = "issuer")]
     recovery: Option<Address>,
+    /// The address that may freeze owners of the founding asset. Without one, they can never be frozen
+    #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key, conflicts_with = "issuer")]
+    freeze_authority: Option<Address>,
+    /// Let that authority spend a frozen owner's coins. It can never be changed
+    #[arg(long, requires = "freeze_authority")]
+    may_seize: bool,
     /// For measurements only: encode every payment for the archive and then throw it away, for the ledger's whole life
     #[arg(long, hide = true, conflicts_with_all = ["archive", "archive_mirror"])]
     discard_all_payment_records: bool,
@@ -85,7 +91,15 @@ pub fn run(args: Args) -> Result<()> {
     let recovery_seed = needs_recovery_key.then(rand::random::<[u8; 32]>);
     let recovery =
         recovery_seed.map(|seed| SecretKey::from_seed(&seed).public()).or(args.recovery.map(|it| it.0));
-    cluster.genesis.first_rotation = recovery.map(|it| appoint(id, &issuer_seed, it)).transpose()?;
+    let charter = args.freeze_authority.map(|Address(authority)| Charter {
+        authority: Some(authority),
+        may_seize: args.may_seize,
+        ..Charter::new(Asset::FOUNDING, 0, issuer)
+    });
+    let appointment = Appointment { charter, ..Appointment::new(1, issuer, recovery.unwrap_or(issuer)) };
+    if recovery.is_some() || charter.is_some() {
+        cluster.genesis.first_rotation = Some(appoint(id, &issuer_seed, appointment)?);
+    }
     block_on(cluster.check_stores())?;
     tollgate_durable::create_folder(out).with_context(|| format!("cannot create {}", out.display()))?;
     write_text(&unfinished, &id.to_string())?;
@@ -126,11 +140,14 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// A rotation that holds from the ledger's beginning, and changes only the recovery owner.
-fn appoint(ledger: LedgerId, issuer_seed: &[u8; 32], recovery: PublicKey) -> Result<Rotation> {
-    ensure!(!recovery.is_weak(), "--recovery names a weak key, for which anybody can sign");
+/// A rotation that holds from the ledger's beginning, and keeps its issuer.
+fn appoint(ledger: LedgerId, issuer_seed: &[u8; 32], appointment: Appointment) -> Result<Rotation> {
+    ensure!(
+        !appointment.info().authority.is_some_and(|it| it.is_weak()),
+        "--freeze-authority names a weak key, for which anybody can sign"
+    );
+    ensure!(!appointment.recovery.is_weak(), "--recovery names a weak key, for which anybody can sign");
     let issuer = Issuer::from(&SecretKey::from_seed(issuer_seed));
-    let appointment = Appointment::new(1, issuer.owner(), recovery);
     Ok(Rotation { since_us: Some(0), ..issuer.appoint(&ledger, appointment) })
 }
 

@@ -46,7 +46,7 @@ pub fn print(ledger: &Ledger, rotations: &[Rotation]) {
 /// Who acts for the appointment's asset, one to a line.
 pub fn offices(appointment: &Appointment) -> String {
     let (issuer, recovery) = (Address(appointment.issuer), Address(appointment.recovery));
-    let Some(Charter { asset, decimals, redeemer, .. }) = appointment.charter else {
+    let Some(Charter { asset, decimals, redeemer, authority, may_seize }) = appointment.charter else {
         return format!("issuer    {issuer}\nrecovery  {recovery}");
     };
     let asset = if asset.is_founding() {
@@ -54,5 +54,11 @@ pub fn offices(appointment: &Appointment) -> String {
     } else {
         format!("{asset}, with {decimals} decimals")
     };
-    format!("asset     {asset}\nissuer    {issuer}\nredeemer  {}\nrecovery  {recovery}", Address(redeemer))
+    let powers = if may_seize { "may freeze and seize" } else { "may freeze, but not seize" };
+    let authority =
+        authority.map(|it| format!("\nauthority {}, which {powers}", Address(it))).unwrap_or_default();
+    format!(
+        "asset     {asset}\nissuer    {issuer}\nredeemer  {}\nrecovery  {recovery}{authority}",
+        Address(redeemer)
+    )
 }

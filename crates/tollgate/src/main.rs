@@ -8,6 +8,7 @@ mod feed;
 mod folders;
 mod follow;
 mod founders;
+mod freeze;
 mod give_up_store;
 mod index;
 mod init;
@@ -33,6 +34,7 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use tollgate_payment::FreezeAction;
 use tollgate_process::Build;
 use tollgate_topology::Formats;
 
@@ -64,6 +66,14 @@ enum Command {
     #[command(subcommand)]
     Proposal(proposal::ProposalCommand),
     Issuers(issuers::Args),
+    /// Stop owners from spending an asset, as its freeze authority. It needs an admin's token too
+    ///
+    /// Once it has returned, no payment that spends their coins of that asset is newly accepted, even after a restore.
+    Freeze(freeze::orders::Args),
+    /// Let frozen owners spend again. Their payments that have not expired can then be accepted
+    Thaw(freeze::orders::Args),
+    Seize(freeze::seizure::Args),
+    Freezes(freeze::listing::Args),
     Feed(feed::Args),
     Index(Box<index::Args>),
     Init(init::Args),
@@ -116,6 +126,10 @@ fn run(command: Command) -> Result<()> {
         }
         Command::Proposal(command) => block_on(proposal::run(command)),
         Command::Issuers(args) => block_on(issuers::run(args)),
+        Command::Freeze(args) => block_on(freeze::orders::run(FreezeAction::Freeze, args)),
+        Command::Thaw(args) => block_on(freeze::orders::run(FreezeAction::Thaw, args)),
+        Command::Seize(args) => block_on(freeze::seizure::run(args)),
+        Command::Freezes(args) => block_on(freeze::listing::run(args)),
         Command::Feed(args) => block_on(feed::run(args)),
         Command::Index(args) => tollgate_process::finish(block_on(index::run(*args))),
         Command::Init(args) => init::run(args),

@@ -1,4 +1,4 @@
-"""Runs the examples of the guide, and of the pages on assets and policies, as they are written."""
+"""Runs the examples of the guide, and of the pages on assets, freezes and policies, as they are written."""
 
 import os
 import re
@@ -10,7 +10,8 @@ from conftest import BINARY, ROOT, up
 
 
 def examples(language: str) -> str:
-    text = "".join((ROOT / "docs" / page).read_text() for page in ("guide.md", "assets.md", "policies.md"))
+    pages = "guide.md", "assets.md", "freezes.md", "policies.md"
+    text = "".join((ROOT / "docs" / page).read_text() for page in pages)
     blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
     assert blocks
     return "\n".join(blocks)

@@ -29,7 +29,8 @@ from tollgate import (
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
 FOUNDER = VECTORS["ledger"]["issuer"]
 LEDGER = Ledger(
-    **VECTORS["ledger"], assets=tuple(Asset(code, 2, FOUNDER, FOUNDER) for code in ("EUR", "USD"))
+    **VECTORS["ledger"],
+    assets=tuple(Asset(code, 2, FOUNDER, FOUNDER, FOUNDER, may_seize=True) for code in ("", "EUR", "USD")),
 )
 KEYS = [SecretKey(bytes.fromhex(key["seed"])) for key in VECTORS["keys"]]
 
@@ -66,7 +67,9 @@ def test_invoice_keys() -> None:
         )
 
 
-@pytest.mark.parametrize("vector", VECTORS["valid"] + VECTORS["valid_v2"], ids=lambda vector: vector["name"])
+@pytest.mark.parametrize(
+    "vector", VECTORS["valid"] + VECTORS["valid_v2"] + VECTORS["seizures"], ids=lambda vector: vector["name"]
+)
 def test_valid(vector: dict[str, Any]) -> None:
     fields = vector["fields"]
     payment = Payment(
@@ -94,7 +97,9 @@ def test_valid(vector: dict[str, Any]) -> None:
 
 
 @pytest.mark.parametrize(
-    "vector", VECTORS["invalid"] + VECTORS["invalid_v2"], ids=lambda vector: vector["name"]
+    "vector",
+    VECTORS["invalid"] + VECTORS["invalid_v2"] + VECTORS["invalid_seizures"],
+    ids=lambda vector: vector["name"],
 )
 def test_invalid(vector: dict[str, Any]) -> None:
     data = bytes.fromhex(vector["encoded"])

@@ -8,6 +8,10 @@ export interface Asset {
   readonly decimals: number;
   readonly issuer: string;
   readonly redeemer: string;
+  /** Who freezes and thaws its owners. It is absent if nobody can. */
+  readonly authority?: string;
+  /** Whether that authority may spend a frozen owner's coins. */
+  readonly maySeize?: boolean;
 }
 
 export const ASSET_RULE = "an asset's code is 1 to 8 capital letters and digits, and begins with a letter";

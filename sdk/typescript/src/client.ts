@@ -1,4 +1,4 @@
-import { ofAsset } from "./assets.js";
+import { type Asset, ofAsset } from "./assets.js";
 import { ExpiryClock } from "./clock.js";
 import type { Coin } from "./encoding.js";
 import { toOwner } from "./owners.js";
@@ -34,10 +34,11 @@ export class Client {
   async ledger(options: CallOptions = {}): Promise<Ledger> {
     const { time, ...ledger } = await this.#lookUps.persist(options, async (send) => {
       const { id, issuer, current_issuer, assets, time } = (await send("/v1/ledger")) as Partial<
-        Ledger & { current_issuer: string; time: number }
+        Omit<Ledger, "assets"> & { current_issuer: string; time: number; assets: (Asset & { may_seize?: boolean })[] }
       >;
       if (!id || !issuer || !time) throw misfit();
-      return { id, issuer, currentIssuer: current_issuer, assets, time };
+      const listed = assets?.map(({ may_seize, ...asset }) => ({ ...asset, ...(may_seize && { maySeize: true }) }));
+      return { id, issuer, currentIssuer: current_issuer, assets: listed, time };
     });
     const midpoint = this.#clock.heardNode(time);
     if (midpoint !== undefined && (await this.#hasPassed(midpoint, options))) this.#clock.heardExpired(midpoint);

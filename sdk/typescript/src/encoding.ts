@@ -11,7 +11,7 @@ export const MAX_AMOUNT = 2n ** 64n - 1n;
 
 const [KEY_BYTES, ASSET_BYTES] = [16, 8];
 const [HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES] = [20, 74, 40];
-const KINDS = ["transfer", "mint", "redeem"] as const;
+const KINDS = ["transfer", "mint", "redeem", "seize"] as const;
 const PLACEMENTS = ["scatter", "follow"] as const;
 
 export type Kind = (typeof KINDS)[number];
@@ -76,9 +76,9 @@ export function encode(fields: Fields): Buffer {
 }
 
 /** What version 2 adds. A payment has that version only if it needs it, and so has one encoding. */
-function encodeExtension({ key, inputs, outputs }: Fields): Buffer | undefined {
+function encodeExtension({ kind, key, inputs, outputs }: Fields): Buffer | undefined {
   const assets = [...inputs, ...outputs].map(({ asset = "" }) => asset);
-  if (key === undefined && !assets.some(Boolean)) return undefined;
+  if (kind !== "seize" && key === undefined && !assets.some(Boolean)) return undefined;
   const bytes = Buffer.alloc(KEY_BYTES + ASSET_BYTES * assets.length);
   if (key !== undefined) fromHex(key, KEY_BYTES, "a payment's key").copy(bytes);
   if (key !== undefined && !bytes.some(Boolean)) throw new RejectedError("malformed", "a payment's key is not zero");
@@ -87,7 +87,8 @@ function encodeExtension({ key, inputs, outputs }: Fields): Buffer | undefined {
 }
 
 function decodeExtension(bytes: Buffer, fields: Fields): Fields {
-  if (!bytes.some(Boolean)) throw new RejectedError("malformed", "the payment needs no version 2");
+  if (fields.kind !== "seize" && !bytes.some(Boolean))
+    throw new RejectedError("malformed", "the payment needs no version 2");
   const key = bytes.subarray(0, KEY_BYTES);
   let at = KEY_BYTES;
   const withAsset = <T>(item: T) => ({
@@ -104,6 +105,8 @@ export function decode(encoded: Buffer): Fields {
   const version = encoded[0];
   if (version !== 1 && version !== 2)
     throw new RejectedError("unsupported_version", "the payment's version is not 1 or 2");
+  if (version === 1 && KINDS[encoded.readUInt8(1)] === "seize")
+    throw new RejectedError("malformed", "a seizure is of version 2");
   const [referenceBytes, inputs, outputs] = [encoded.readUInt8(3), encoded.readUInt16BE(4), encoded.readUInt16BE(6)];
   const { kind, placement, bytes } = checkHeader(
     encoded.readUInt8(1),
@@ -149,7 +152,7 @@ function checkShape({ kind, placement, inputs, outputs }: Fields) {
   if (kind !== "mint" && inputs.length === 0) throw new RejectedError("no_inputs", "the payment needs an input");
   if (kind !== "redeem" && outputs.length === 0) throw new RejectedError("no_outputs", "the payment needs an output");
   if (kind !== "transfer" && assets.size > 1)
-    throw new RejectedError("mixed_assets", "a mint or a redemption has one asset");
+    throw new RejectedError("mixed_assets", "a mint, a redemption or a seizure has one asset");
   const seen = new Set<string>();
   inputs.forEach(({ id }, position) => {
     if (seen.has(id)) throw new RejectedError("repeated_input", "a coin is named twice", position);
@@ -172,7 +175,7 @@ function checkMoney({ kind, inputs, outputs }: Fields) {
     throw new RejectedError("overflow", "a sum reaches 2^64");
   for (const [asset] of [...spent, ...made]) {
     const [taken, given] = [spent.get(asset) ?? 0n, made.get(asset) ?? 0n];
-    if ((kind === "transfer" && taken !== given) || (kind === "redeem" && taken <= given)) {
+    if (kind === "redeem" ? taken <= given : kind !== "mint" && taken !== given) {
       const why = `a ${kind} cannot have inputs of ${show(taken, asset)} and outputs of ${show(given, asset)}`;
       throw new RejectedError("unbalanced", why);
     }

@@ -74,6 +74,11 @@ export class Payment {
     return build("redeem", inputs, change, options);
   }
 
+  /** Moves frozen owners' coins of one asset. Only that asset's freeze authority signs. */
+  static seize(inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions): Payment {
+    return build("seize", inputs, outputs, options);
+  }
+
   /** Takes the largest coins of each asset until they cover the outputs, and gives the rest to `changeTo`. */
   static pay(
     coins: readonly Coin[],
@@ -102,9 +107,12 @@ export class Payment {
     return Uint8Array.from(this.#body);
   }
 
-  /** The inputs' distinct owners, and then the asset's issuer for a mint, or its redeemer for a redemption. */
+  /**
+   * The inputs' distinct owners, and then the asset's issuer for a mint, or its redeemer for a redemption.
+   * A seizure has only the freeze authority.
+   */
   signers(ledger: Ledger): string[] {
-    const owners = [...new Set(this.fields.inputs.map(({ owner }) => owner))];
+    const owners = this.fields.kind === "seize" ? [] : [...new Set(this.fields.inputs.map(({ owner }) => owner))];
     return this.fields.kind === "transfer" ? owners : [...owners, toOwner(authority(ledger, this.fields))];
   }
 
@@ -131,7 +139,7 @@ export class Payment {
       throw new RejectedError("signature_count", `the payment needs ${signers.length} signatures`);
     const forged = signers.find((signer, position) => !hasSigned(signer, message, signatures[position]!));
     if (forged) {
-      const input = this.fields.inputs.findIndex(({ owner }) => owner === forged);
+      const input = this.fields.inputs.findIndex(({ owner }) => owner === forged && this.fields.kind !== "seize");
       throw new RejectedError(
         "bad_signature",
         `the signature of ${formatAddress(forged)} is wrong`,
@@ -201,6 +209,10 @@ export class SignedPayment {
 function authority(ledger: Ledger, { kind, inputs, outputs }: Fields): string {
   const asset = (inputs[0] ?? outputs[0])?.asset ?? "";
   const listed = ledger.assets?.find(({ code }) => code === asset);
+  if (kind === "seize") {
+    if (listed?.authority && listed.maySeize) return listed.authority;
+    throw new TypeError("the ledger had no such asset that allows seizure when it was asked");
+  }
   if (listed && kind === "redeem" && listed.redeemer !== listed.issuer) return listed.redeemer;
   if (!asset) return ledger.currentIssuer ?? ledger.issuer;
   if (!listed) throw new TypeError(`the ledger had no asset ${asset} when it was asked`);
@@ -210,7 +222,8 @@ function authority(ledger: Ledger, { kind, inputs, outputs }: Fields): string {
 function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions) {
   const { expiry, reference = "" } = options;
   // A transfer's nonce has 40 bits, since a larger one marks a wallet's receipt.
-  const nonce = options.nonce ?? BigInt.asUintN(kind === "transfer" ? 40 : 64, randomBytes(8).readBigUInt64BE());
+  const bits = kind === "transfer" || kind === "seize" ? 40 : 64;
+  const nonce = options.nonce ?? BigInt.asUintN(bits, randomBytes(8).readBigUInt64BE());
   const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
 }

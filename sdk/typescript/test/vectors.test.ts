@@ -23,6 +23,8 @@ const file = JSON.parse(await readFile(new URL("../../../../docs/vectors.json", 
   unknown[]
 >;
 for (const name of ["valid", "invalid", "requests", "invalid_requests"]) file[name]!.push(...file[`${name}_v2`]!);
+file.valid!.push(...file.seizures!);
+file.invalid!.push(...file.invalid_seizures!);
 const vectors = file as unknown as {
   ledger: Ledger;
   keys: Texts<"seed" | "public" | "address">[];
@@ -47,7 +49,8 @@ const vectors = file as unknown as {
   })[];
 };
 const founder = vectors.ledger.issuer;
-const assets = ["EUR", "USD"].map((code) => ({ code, decimals: 2, issuer: founder, redeemer: founder }));
+const offices = { issuer: founder, redeemer: founder, authority: founder, maySeize: true };
+const assets = ["", "EUR", "USD"].map((code) => ({ code, decimals: 2, ...offices }));
 const ledger = { ...vectors.ledger, assets };
 const keyOf = ({ seed }: { seed: string }) => new SecretKey(Buffer.from(seed, "hex"));
 

@@ -57,6 +57,16 @@ impl EpochCut {
 }
 
 impl Epoch {
+    /// The number of the epoch, among those of one lineage, in which this order was made.
+    pub fn of_order<'a>(order: u32, lineage: impl IntoIterator<Item = &'a Self>) -> u32 {
+        lineage.into_iter().filter(|it| it.inherited_orders() < order).map(|it| it.number).max().unwrap_or(0)
+    }
+
+    /// The number of the last order of its predecessors.
+    pub fn inherited_orders(&self) -> u32 {
+        self.opening.as_ref().map_or(0, |it| it.orders.orders)
+    }
+
     /// The epoch of a new ledger that starts with these shards.
     pub fn first(ranges: impl IntoIterator<Item = IdRange>) -> Self {
         let roots = ranges.into_iter().map(|range| Root { range, serial: 0 }).collect();

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Expiry, Input, LedgerId, PaymentId, Rotation};
+use tollgate_payment::{Expiry, Input, LedgerId, OrderTally, PaymentId, Rotation};
 use tollgate_topology::IdRange;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Opening {
     /// Those of all earlier epochs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<Rotation>,
+    /// The orders of all earlier epochs, whose files stay in those.
+    #[serde(default, skip_serializing_if = "OrderTally::is_empty")]
+    pub orders: OrderTally,
     /// For each stream of the predecessor, a position from which on every record is beyond the cut. Its idle mark says so too,
     /// but an old node that wakes up may replace that. It is empty in an epoch that 1.0.0 began.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

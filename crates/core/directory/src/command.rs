@@ -5,8 +5,8 @@ use thiserror::Error;
 use tollgate_topology::{ClusterFormat, GroupId, NodeId, Scope};
 
 use crate::{
-    ClusterStatus, Credential, Genesis, NodeProfile, RotationError, RotationStep, Settings, View,
-    WitnessError, WitnessProfile,
+    ClusterStatus, Credential, Genesis, NodeProfile, OrderError, OrderStep, RotationError, RotationStep,
+    Settings, View, WitnessError, WitnessProfile,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,6 +58,8 @@ pub enum DirectoryCommand {
     BeginRevoke(String),
     /// Frees the name of the revoked token with this hash. Since format 26.
     EndRevoke([u8; 32]),
+    /// A step in freezing or thawing owners. It may be repeated. Since format 27.
+    Freeze(OrderStep),
 }
 
 impl DirectoryCommand {
@@ -148,6 +150,8 @@ pub enum CommandError {
     ZoneSpelling(String),
     #[error(transparent)]
     Rotation(#[from] RotationError),
+    #[error(transparent)]
+    Order(#[from] OrderError),
 }
 
 impl CommandError {

@@ -71,6 +71,9 @@ pub(crate) fn command(
         }
         DirectoryCommand::Status => Vec::new(),
         DirectoryCommand::Rotate(step) => vec![Fact::Rotations(view.rotations.clone().after(step)?)],
+        DirectoryCommand::Freeze(step) => {
+            Vec::from_iter(view.freezes.after(step, &view.rotations)?.map(Fact::Freezes))
+        }
         // The sender may not have heard of the hold. It learns from its view that nothing was raised.
         DirectoryCommand::RaiseFormat(step)
             if view.holds_format() && step.required > view.format.as_opened().required =>

@@ -6,14 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_archive_rules::Losses;
 use tollgate_coins::TagKey;
-use tollgate_payment::{Ledger, LedgerId, Rotation};
+use tollgate_payment::{Ledger, LedgerId, OrderTally, Rotation};
 use tollgate_topology::{
     ClusterFormat, FORMAT, GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId,
 };
 use tollgate_witness_rules::{DiskId, FoundingRosters, Roster};
 
 use crate::{
-    Credential, NodeLifecycle, NodeProfile, NodeRecord, Rotations, Settings, View, WitnessError,
+    Credential, Freezes, NodeLifecycle, NodeProfile, NodeRecord, Rotations, Settings, View, WitnessError,
     WitnessProfile, Witnesses, planner,
 };
 
@@ -52,7 +52,7 @@ pub struct Genesis {
     pub founding_rosters: FoundingRosters,
     /// Set if a restore has founded the cluster. Its founding shards then begin with what their nodes load from the archive.
     pub restored: Option<Restored>,
-    /// Names a new ledger's recovery owner, and keeps its issuer. A restored ledger has none. Since format 26.
+    /// Names a new ledger's recovery owner or freeze authority, and keeps its issuer. A restored ledger has none. Since format 26.
     pub first_rotation: Option<Rotation>,
     /// The format in which the cluster began.
     pub format: u16,
@@ -65,6 +65,9 @@ pub struct Restored {
     /// A drill's payments are signed for this ledger, so that none is valid in the real one.
     pub drill: Option<LedgerId>,
     pub rotations: Vec<Rotation>,
+    /// Since format 27. The genesis encodes it.
+    #[borsh(skip)]
+    pub orders: OrderTally,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -194,6 +197,10 @@ impl Genesis {
                 is_unfinished: self.first_rotation.is_some(),
             },
             format: ClusterFormat::at(self.format),
+            freezes: Freezes {
+                finished: self.restored.as_ref().map(|it| it.orders.clone()).unwrap_or_default(),
+                unfinished: Vec::new(),
+            },
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_payment::Rotation;
+use tollgate_payment::{OrderTally, Rotation};
 
 use crate::{Genesis, Restored};
 
@@ -14,6 +14,7 @@ enum Origin {
     New,
     Restored(Restored),
     NewWithRotation(Rotation),
+    RestoredWithOrders(Restored, OrderTally),
 }
 
 /// Takes the fields that come before the origin, in order.
@@ -24,7 +25,8 @@ macro_rules! encode_genesis {
                 $(BorshSerialize::serialize(&self.$field, writer)?;)*
                 let origin = match (self.restored.clone(), self.first_rotation.clone()) {
                     (None, None) => Origin::New,
-                    (Some(restored), None) => Origin::Restored(restored),
+                    (Some(restored), None) if restored.orders.is_empty() => Origin::Restored(restored),
+                    (Some(restored), None) => Origin::RestoredWithOrders(restored.clone(), restored.orders),
                     (None, Some(rotation)) => Origin::NewWithRotation(rotation),
                     (Some(_), Some(_)) => unreachable!("a restored ledger has its rotations already"),
                 };
@@ -50,6 +52,7 @@ macro_rules! encode_genesis {
                 let (restored, first_rotation) = match Origin::deserialize_reader(reader)? {
                     Origin::New => (None, None),
                     Origin::Restored(restored) => (Some(restored), None),
+                    Origin::RestoredWithOrders(restored, orders) => (Some(Restored { orders, ..restored }), None),
                     Origin::NewWithRotation(rotation) => (None, Some(rotation)),
                 };
                 Ok(Self { $($field,)* restored, first_rotation, format: u16::deserialize_reader(reader)? })

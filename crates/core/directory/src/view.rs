@@ -7,9 +7,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tollgate_payment::ArchivedCounts;
 use tollgate_topology::{ClusterFormat, GroupId, NodeId, RangeMap, Route};
 
-use crate::{Credential, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses};
+use crate::{
+    Credential, Freezes, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses,
+};
 
 /// How many nodes a replica without a leader may ask for a newer membership. This is more than the other members of any group,
 /// and few enough to dial at every start.
@@ -21,7 +24,7 @@ const TEAM_LEADERS_FORMAT: u16 = 27;
 const FEWEST_TEAMS_WITH_LEADERS: usize = 3;
 
 /// A node saves its view, so that it can start while the directory is down.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// The version of the last fact that the view holds.
     pub version: u64,
@@ -37,6 +40,9 @@ pub struct View {
     pub witnesses: Witnesses,
     pub rotations: Rotations,
     pub format: ClusterFormat,
+    /// Since format 27.
+    #[serde(default, skip_serializing_if = "Freezes::is_empty")]
+    pub freezes: Freezes,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +57,8 @@ pub enum Fact {
     Witnesses(Witnesses),
     Rotations(Rotations),
     Format(ClusterFormat),
+    /// Since format 27.
+    Freezes(Freezes),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -63,6 +71,7 @@ pub(crate) enum FactKey {
     Witnesses,
     Rotations,
     Format,
+    Freezes,
 }
 
 impl Fact {
@@ -76,6 +85,7 @@ impl Fact {
             Self::Witnesses(_) => FactKey::Witnesses,
             Self::Rotations(_) => FactKey::Rotations,
             Self::Format(_) => FactKey::Format,
+            Self::Freezes(_) => FactKey::Freezes,
         }
     }
 }
@@ -135,6 +145,14 @@ impl View {
         self.valid_credentials().any(|credential| credential.name == Credential::FORMAT_HOLD)
     }
 
+    /// The rotations and orders that have finished.
+    pub fn archived(&self) -> ArchivedCounts {
+        ArchivedCounts {
+            rotations: self.rotations.finished().len() as u32,
+            orders: self.freezes.finished.orders,
+        }
+    }
+
     pub fn credential(&self, name: &str) -> Option<&Credential> {
         self.credentials.iter().find(|credential| credential.name == name)
     }
@@ -190,7 +208,7 @@ impl View {
         (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
             && (&self.revoked, &self.witnesses, &self.rotations)
                 == (&other.revoked, &other.witnesses, &other.rotations)
-            && self.format == other.format
+            && (self.format, &self.freezes) == (other.format, &other.freezes)
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -211,6 +229,7 @@ impl View {
             Fact::Witnesses(witnesses) => self.witnesses = witnesses,
             Fact::Rotations(rotations) => self.rotations = rotations,
             Fact::Format(format) => self.format = format,
+            Fact::Freezes(freezes) => self.freezes = freezes,
         }
     }
 
@@ -224,6 +243,7 @@ impl View {
             FactKey::Witnesses => Some(Fact::Witnesses(self.witnesses.clone())),
             FactKey::Rotations => Some(Fact::Rotations(self.rotations.clone())),
             FactKey::Format => Some(Fact::Format(self.format)),
+            FactKey::Freezes => Some(Fact::Freezes(self.freezes.clone())),
         }
     }
 }

@@ -8,6 +8,7 @@
 
 mod bounds;
 mod entry;
+mod frozen;
 mod offers;
 mod proposer;
 mod protocol;
@@ -22,11 +23,12 @@ mod tenure;
 mod trace;
 mod tuning;
 
+pub use frozen::FrozenOwners;
 pub use offers::{Granted, MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, write_time};
 pub use protocol::{
-    Grant, Obstacle, Op, QUIET_FORMAT, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting,
-    Write,
+    FreezeProgress, FreezeStep, Grant, Obstacle, Op, QUIET_FORMAT, Read, Requester, ShardReply, ShardRequest,
+    Tally, Ticket, Waiting, Write,
 };
 pub use requests::{RequestCopier, RequestView, RequestViews, RequestWriter, Requests};
 pub use sealer::{SealPart, SealTuning};

@@ -8,7 +8,10 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
-use tollgate_payment::{CoinId, Expiry, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
+use tollgate_payment::{
+    Asset, CoinId, Expiry, FreezeOrder, Input, Output, Payment, PaymentId, PublicKey, RejectReason,
+    RetryReason,
+};
 use tollgate_topology::{ClientId, NodeId, Timestamp};
 
 /// Names one attempt at a payment. Later attempts by one validator have higher tickets.
@@ -59,6 +62,25 @@ pub enum Write {
     Charge { client: ClientId, coins: u64 },
     /// Made by the leader itself: this client's payment has made this coin. Since format 26.
     NoteMaker { tag: tollgate_coins::CoinTag, amount: tollgate_payment::Amount, client: ClientId },
+    /// Sent to the shard that has prefix `at`. The reply says how far it has come. Since format 27.
+    Freeze { at: u32, step: Box<FreezeStep> },
+}
+
+/// A step in carrying out the order with this number.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum FreezeStep {
+    /// Refuse what it forbids.
+    Begin(u32, FreezeOrder),
+    /// The archive has it and all before it, so take what they allow.
+    Finish(u32),
+}
+
+/// The numbers of the last orders that a shard has begun and finished, and how many owners the finished ones leave frozen.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FreezeProgress {
+    pub begun: u32,
+    pub finished: u32,
+    pub frozen: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -73,6 +95,10 @@ pub enum Read {
         first: u32,
         last: u32,
     },
+    /// How far the shard with this prefix has come with the orders. Since format 27.
+    Freezes(u32),
+    /// Whether this owner is frozen. Any shard could say, and the one that would have its bytes as an ID does. Since format 27.
+    IsFrozen(PublicKey, Asset),
 }
 
 /// Sums up a set of clients in a reply of fixed size. Whoever has another tally asks again for each half.
@@ -145,11 +171,9 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } | Self::Reserve { key: payment, .. } => Some(*payment),
-            Self::Revoke { at: prefix, .. } | Self::SetTenure { at: prefix, .. } => {
-                let mut first = PaymentId([0; 32]);
-                first.0[..4].copy_from_slice(&prefix.to_be_bytes());
-                Some(first)
-            }
+            Self::Revoke { at: prefix, .. }
+            | Self::SetTenure { at: prefix, .. }
+            | Self::Freeze { at: prefix, .. } => Some(first_id(*prefix)),
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::Charge { .. }
@@ -181,9 +205,18 @@ impl Write {
         match self {
             Self::Commit { payment, .. } => commit_bytes(payment.submission()),
             Self::Claim { .. } => CLAIM_BYTES,
+            Self::Freeze { step, .. } if let FreezeStep::Begin(_, order) = &**step => {
+                48 + size_of_val(&order.owners[..])
+            }
             _ => 48,
         }
     }
+}
+
+fn first_id(prefix: u32) -> PaymentId {
+    let mut first = PaymentId([0; 32]);
+    first.0[..4].copy_from_slice(&prefix.to_be_bytes());
+    first
 }
 
 /// See [`Write::size_bytes`].
@@ -202,6 +235,8 @@ impl Read {
             | Self::Watermark(payment)
             | Self::Revocations { at: payment, .. }
             | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
+            Self::Freezes(prefix) => first_id(*prefix),
+            Self::IsFrozen(owner, _) => PaymentId(owner.0),
         }
     }
 }
@@ -243,6 +278,7 @@ impl Op {
                         | Write::Abort { .. }
                         | Write::Revoke { .. }
                         | Write::SetTenure { .. }
+                        | Write::Freeze { .. }
                         | Write::Reserve { .. }
                 )
             }
@@ -388,6 +424,13 @@ pub enum ShardReply {
         watermark: Timestamp,
     },
     Revocations(Tally),
+    /// A reply to a read or a step of an order. It holds for the prefixes up to this one, however they are split later.
+    Freezes {
+        up_to: u32,
+        watermark: Timestamp,
+        progress: FreezeProgress,
+    },
+    IsFrozen(bool),
 }
 
 impl ShardReply {

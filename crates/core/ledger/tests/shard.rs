@@ -10,6 +10,8 @@ mod contest;
 mod copies;
 #[path = "shard/damage.rs"]
 mod damage;
+#[path = "shard/freezes.rs"]
+mod freezes;
 #[path = "shard/full.rs"]
 mod full;
 #[path = "shard/quiet.rs"]

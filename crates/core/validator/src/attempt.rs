@@ -19,7 +19,7 @@
 use smallvec::SmallVec;
 use tollgate_ledger::{MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write};
 use tollgate_payment::{
-    CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
+    CoinId, Input, Payment, PaymentId, PaymentKind, RejectReason, Rejection, Retry, RetryReason, Verdict,
 };
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::Timestamp;
@@ -168,7 +168,8 @@ impl Attempt {
     /// attempt can still go straight to its claims if a parent is missing.
     pub fn begin_cautiously(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let mut attempt = Self::new(payment, world);
-        attempt.is_cautious = attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted);
+        attempt.is_cautious =
+            attempt.is_seizure() || (attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted));
         match attempt.is_cautious {
             true => attempt.start_with_dry_run(DryRun::Prompt, world),
             false => attempt.claim_at_once(world),
@@ -176,7 +177,11 @@ impl Attempt {
         attempt
     }
 
+    /// No owner signs a seizure, so anybody can send one for anybody's coins. It claims none until its home has passed a dry run.
     pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        if payment.kind() == PaymentKind::Seize {
+            return Self::begin_cautiously(payment, world);
+        }
         let mut attempt = Self::new(payment, world);
         attempt.claim_at_once(world);
         attempt
@@ -190,6 +195,10 @@ impl Attempt {
             self.ask(CallKind::Commit(self.ticket), Op::Offer(self.commit(Hold::Wanted)), false, world);
         }
         self.advance(world);
+    }
+
+    fn is_seizure(&self) -> bool {
+        self.payment.kind() == PaymentKind::Seize
     }
 
     pub fn payment(&self) -> PaymentId {
@@ -352,7 +361,10 @@ impl Attempt {
         if !matches!(self.stage, AttemptStage::DryRun { .. }) {
             return;
         }
-        if notice == (ShardReply::Parked { for_parent: true }) && self.seniority.is_none() {
+        if notice == (ShardReply::Parked { for_parent: true })
+            && self.seniority.is_none()
+            && !self.is_seizure()
+        {
             // Mere caution must not slow a chain down.
             self.is_cautious = false;
             self.let_go(Next::Again(None), world);
@@ -647,6 +659,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
         RetryReason::Expiring | RetryReason::TooEarly | RetryReason::NotIssuer => 500,
         RetryReason::ArchiveUnavailable => 200,
+        RetryReason::Frozen | RetryReason::NotFrozen => 1000,
         RetryReason::LedgerFull | RetryReason::ExpiryTooFar | RetryReason::NotUpgraded => 5000,
     };
     Retry::new(reason, after_ms)

@@ -18,7 +18,7 @@ pub enum Record {
     Restore(BTreeSet<String>),
     /// The name of a node or witness that has been removed. Since format 26.
     Revoked(String),
-    /// The number of a rotation of the issuer that every store has had. Since format 26.
+    /// The number of a rotation of the issuer that every store has had. Since format 26. Since 27 its upper bits count the orders that freeze and thaw.
     Rotation(u32),
 }
 

@@ -79,12 +79,25 @@ pub struct AssetInfo {
     pub decimals: u8,
     pub issuer: PublicKey,
     pub redeemer: PublicKey,
+    /// Who freezes and thaws its owners, if anybody can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<PublicKey>,
+    /// Whether that authority may spend a frozen owner's coins.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_seize: bool,
 }
 
 impl AssetInfo {
     /// The founding asset of a ledger whose issuer also redeems.
     pub fn founding(issuer: PublicKey) -> Self {
-        Self { asset: Asset::FOUNDING, decimals: 0, issuer, redeemer: issuer }
+        Self {
+            asset: Asset::FOUNDING,
+            decimals: 0,
+            issuer,
+            redeemer: issuer,
+            authority: None,
+            may_seize: false,
+        }
     }
 }
 

@@ -68,6 +68,11 @@ impl Draft {
         Self { kind: PaymentKind::Redeem, ..Self::repeatable_transfer(inputs, change) }
     }
 
+    /// Moves frozen owners' coins of one asset.
+    pub fn seize(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
+        Self { kind: PaymentKind::Seize, ..Self::transfer(inputs, outputs) }
+    }
+
     /// The same draft with another expiry is a different payment, and both could be accepted.
     pub fn expiring(self, expiry: Expiry) -> Self {
         Self { expiry, ..self }
@@ -83,7 +88,8 @@ impl Draft {
         let reference = u8::try_from(self.reference.len()).map_err(|_| InvalidPayment::ReferenceTooLong)?;
         let records = self.inputs.len() * INPUT_BYTES + self.outputs.len() * OUTPUT_BYTES;
         let assets = self.inputs.iter().map(|it| it.asset).chain(self.outputs.iter().map(|it| it.asset));
-        let version = if self.key.is_none() && assets.clone().all(|it| it.is_founding()) { 1 } else { 2 };
+        let is_plain = self.kind != PaymentKind::Seize && self.key.is_none();
+        let version = if is_plain && assets.clone().all(|it| it.is_founding()) { 1 } else { 2 };
         let tail = tail_bytes(version, self.inputs.len() + self.outputs.len());
         let mut body = Vec::with_capacity(HEADER_BYTES + records + self.reference.len() + tail);
         let inputs = self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?;

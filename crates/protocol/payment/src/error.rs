@@ -60,7 +60,7 @@ pub enum InvalidPayment {
     BadAsset,
     #[error("a payment with no key and only the founding asset must be of version 1")]
     NeedlessVersion,
-    #[error("a mint or a redemption has only one asset")]
+    #[error("a mint, a redemption or a seizure has only one asset")]
     MixedAssets,
     #[error("there are no inputs")]
     NoInputs,

@@ -1,7 +1,8 @@
 //! Signing as the issuer, with keys that are all at hand.
 
 use crate::{
-    Appointment, Ledger, LedgerId, Payment, Policy, Proof, Proposal, PublicKey, Rotation, SecretKey, Signer,
+    Appointment, FreezeOrder, Ledger, LedgerId, Payment, Policy, Proof, Proposal, PublicKey, Rotation,
+    SecretKey, SignedOrder, Signer,
 };
 
 #[derive(Debug, Clone)]
@@ -24,7 +25,7 @@ impl Issuer {
         self.policy.owner()
     }
 
-    /// A mint or a redemption with the issuer's signatures. A redemption still needs its owners'.
+    /// A mint, a redemption or a seizure with these signatures. A redemption still needs its owners'.
     pub fn propose(&self, ledger: Ledger, payment: Payment) -> Proposal {
         let mut proposal =
             Proposal { issuer: self.owner(), ..Proposal::new(ledger, payment, vec![self.policy.clone()]) };
@@ -35,6 +36,11 @@ impl Issuer {
     /// Signs an appointment, as the ledger's issuer or as a recovery owner.
     pub fn appoint(&self, ledger: &LedgerId, appointment: Appointment) -> Rotation {
         Rotation { appointment, proof: self.prove(ledger, &appointment.digest()).encode(), since_us: None }
+    }
+
+    /// Signs an order, as its asset's freeze authority.
+    pub fn give(&self, ledger: &LedgerId, order: FreezeOrder) -> SignedOrder {
+        SignedOrder { proof: self.prove(ledger, &order.digest()).encode(), order }
     }
 
     /// Signs a statement that is no payment.

@@ -12,6 +12,7 @@ mod draft;
 mod error;
 mod expiry;
 mod extended;
+mod freeze;
 mod id;
 mod issuer;
 mod keys;
@@ -37,6 +38,10 @@ pub use draft::{Draft, RANDOM_NONCES};
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};
 pub use extended::Extended;
+pub use freeze::{
+    ArchivedCounts, FreezeAction, FreezeOrder, InvalidOrder, LastOrder, MAX_FROZEN, MAX_ORDER_OWNERS,
+    MAX_ORDERS, OrderRecord, OrderSpan, OrderTally, Owners, SignedOrder,
+};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey, TransferKey};
 pub use issuer::Issuer;
 pub use keys::{Ledger, SecretKey, Signature};

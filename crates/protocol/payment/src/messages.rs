@@ -218,7 +218,7 @@ reasons!(RejectReason {
     MaybeLost = "maybe_lost", "the ledger lacks the payment for good, but may have accepted it before a restore";
     BadProof = "bad_proof", "a proof is malformed or too large, or its policy is not the owner's";
     PolicyUnmet = "policy_unmet", "the signatures and the expiry do not meet a policy";
-    MixedAssets = "mixed_assets", "a mint or a redemption has more than one asset";
+    MixedAssets = "mixed_assets", "a mint, a redemption or a seizure has more than one asset";
 });
 
 reasons!(RetryReason {
@@ -234,6 +234,8 @@ reasons!(RetryReason {
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
     TooEarly = "too_early", "the ledger's time has not reached that of a policy, or the start of a new issuer";
-    NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now (for a redemption, the redeemer), or the asset is not registered";
+    NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now (for a redemption, the redeemer; for a seizure, a freeze authority that may seize), or the asset is not registered";
     NotUpgraded = "not_upgraded", "the cluster takes assets and transfer keys only once `tollgate upgrade` has raised its format";
+    Frozen = "frozen", "an input's owner is frozen; the payment can be accepted only if that owner is thawed before it expires";
+    NotFrozen = "not_frozen", "the seizure spends a coin whose owner is not frozen, or whose freeze has not finished";
 });

@@ -29,7 +29,7 @@ pub(crate) const HEADER_BYTES: usize = 20;
 pub(crate) const INPUT_BYTES: usize = 34 + OUTPUT_BYTES;
 pub(crate) const OUTPUT_BYTES: usize = 40;
 pub(crate) const SIGNATURE_BYTES: usize = size_of::<crate::Signature>();
-const KINDS: [PaymentKind; 3] = [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem];
+const KINDS: [PaymentKind; 4] = PaymentKind::ALL;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -40,6 +40,13 @@ pub enum PaymentKind {
     Mint = 1,
     /// The outputs add up to less than the inputs, and the rest leaves the ledger. It has one asset, whose redeemer signs too.
     Redeem = 2,
+    /// Like a transfer in one asset, but the inputs' owners are frozen, and only the asset's freeze authority signs. It is of version 2.
+    Seize = 3,
+}
+
+impl PaymentKind {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 4] = [Self::Transfer, Self::Mint, Self::Redeem, Self::Seize];
 }
 
 /// Where the payment's record and outputs go. Only a hint for speed.
@@ -188,7 +195,7 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         &self.bytes[..self.tail_start() + tail]
     }
 
-    /// 2 if it has a key, or an asset other than the founding one, and otherwise 1.
+    /// 2 if it is a seizure, or has a key or an asset other than the founding one, and otherwise 1.
     #[inline]
     pub fn version(&self) -> u8 {
         self.bytes[0]
@@ -210,7 +217,7 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         KINDS[usize::from(self.bytes[1])]
     }
 
-    /// Whether its asset's issuer or redeemer must sign it.
+    /// Whether its asset's issuer, redeemer or freeze authority must sign it.
     #[inline]
     pub fn needs_issuer(&self) -> bool {
         self.kind() != PaymentKind::Transfer
@@ -321,7 +328,7 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         self.outputs().filter(|it| it.asset == asset).map(|it| it.amount.get()).sum()
     }
 
-    /// The asset of its first input or output, which is the only one of a mint or a redemption.
+    /// The asset of its first input or output, which is the only one of a mint, a redemption or a seizure.
     #[inline]
     pub fn first_asset(&self) -> Asset {
         asset_at(self.assets_from(0), 0)
@@ -334,10 +341,11 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         Some(Money { amount: Amount::new(self.input_sum(asset).abs_diff(self.output_sum(asset)))?, asset })
     }
 
-    /// The position of each distinct owner's first input, in order. Signatures come in this order.
+    /// The position of each distinct owner's first input, in order. Signatures come in this order. No owner signs a seizure.
     pub(crate) fn first_inputs_of_owners(&self) -> SmallVec<[u16; 8]> {
         let owner = |position: &u16| &self.input_records()[usize::from(*position)][34..66];
-        let mut positions: SmallVec<[u16; 8]> = (0..self.input_count()).collect();
+        let signed = if self.kind() == PaymentKind::Seize { 0 } else { self.input_count() };
+        let mut positions: SmallVec<[u16; 8]> = (0..signed).collect();
         positions.sort_by_key(owner);
         positions.dedup_by_key(|position| owner(position));
         positions.sort_unstable();
@@ -382,20 +390,26 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         if assets.iter().any(|&it| Asset::from_bytes(it).is_none()) {
             return Err(InvalidPayment::BadAsset);
         }
-        if self.version() > 1 && self.key().is_none() && assets.iter().all(|&it| Asset(it).is_founding()) {
+        if self.version() > 1
+            && self.kind() != PaymentKind::Seize
+            && self.key().is_none()
+            && assets.iter().all(|&it| Asset(it).is_founding())
+        {
             return Err(InvalidPayment::NeedlessVersion);
         }
         match self.kind() {
             PaymentKind::Mint if !inputs.is_empty() || self.placement() == Placement::Follow => {
                 return Err(InvalidPayment::BadMint);
             }
-            PaymentKind::Transfer | PaymentKind::Redeem if inputs.is_empty() => {
+            PaymentKind::Transfer | PaymentKind::Redeem | PaymentKind::Seize if inputs.is_empty() => {
                 return Err(InvalidPayment::NoInputs);
             }
-            PaymentKind::Transfer | PaymentKind::Mint if outputs.is_empty() => {
+            PaymentKind::Transfer | PaymentKind::Mint | PaymentKind::Seize if outputs.is_empty() => {
                 return Err(InvalidPayment::NoOutputs);
             }
-            PaymentKind::Mint | PaymentKind::Redeem if assets.iter().any(|it| *it != assets[0]) => {
+            PaymentKind::Mint | PaymentKind::Redeem | PaymentKind::Seize
+                if assets.iter().any(|it| *it != assets[0]) =>
+            {
                 return Err(InvalidPayment::MixedAssets);
             }
             _ => {}
@@ -410,8 +424,8 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
         let inputs = checked_sums(self.inputs_in_place().map(InputRecord::spent), InvalidPayment::ZeroInput)?;
         let outputs = checked_sums(self.outputs_in_place(), InvalidPayment::ZeroOutput)?;
         let unbalanced = match self.kind() {
-            PaymentKind::Transfer if inputs != outputs => inputs.difference(&outputs),
-            PaymentKind::Transfer | PaymentKind::Mint => None,
+            PaymentKind::Transfer | PaymentKind::Seize if inputs != outputs => inputs.difference(&outputs),
+            PaymentKind::Transfer | PaymentKind::Mint | PaymentKind::Seize => None,
             PaymentKind::Redeem => Some(self.first_asset()).filter(|&it| inputs.get(it) <= outputs.get(it)),
         };
         unbalanced.map_or(Ok(()), |asset| {
@@ -491,7 +505,9 @@ fn body_length(bytes: &[u8]) -> Result<usize, InvalidPayment> {
     let length = HEADER_BYTES + records + usize::from(reference) + tail_bytes(version, inputs + outputs);
     match () {
         () if !(1..=MAX_VERSION).contains(&version) => Err(InvalidPayment::Version(version)),
-        () if kind > PaymentKind::Redeem as u8 => Err(InvalidPayment::Kind(kind)),
+        () if kind > PaymentKind::Redeem as u8 && (kind, version) != (PaymentKind::Seize as u8, 2) => {
+            Err(InvalidPayment::Kind(kind))
+        }
         () if placement > Placement::Follow as u8 => Err(InvalidPayment::Placement(placement)),
         () if usize::from(reference) > MAX_REFERENCE_BYTES => Err(InvalidPayment::ReferenceTooLong),
         () if inputs > MAX_INPUTS => Err(InvalidPayment::TooManyInputs),

@@ -22,7 +22,7 @@ pub(crate) const MARKER: &[u8; 16] = b"tollgate/proof/1";
 pub struct Terms {
     /// The ledger's time has reached this second.
     pub not_before: u32,
-    /// Who has signed a mint as its asset's issuer, or a redemption as its redeemer, unless that is the founding issuer.
+    /// Who has signed a mint as its asset's issuer, a redemption as its redeemer, or a seizure as its freeze authority, unless that is the founding issuer.
     pub issuer: Option<PublicKey>,
 }
 

@@ -12,7 +12,7 @@ use crate::{
 pub struct Proposal {
     pub ledger: Ledger,
     pub payment: Payment,
-    /// Who signs a mint or a redemption. It begins as the ledger's founding issuer.
+    /// Who signs a mint, a redemption or a seizure. It begins as the ledger's founding issuer.
     pub issuer: PublicKey,
     /// A signer that is the owner of none of these is taken for an Ed25519 key.
     pub policies: Vec<Policy>,

@@ -39,16 +39,17 @@ pub struct Charter {
     /// It never changes.
     pub decimals: u8,
     pub redeemer: PublicKey,
-    /// Room for an authority that freezes owners, and for its right to spend their coins. Nodes cannot freeze, so both are refused.
+    /// Who freezes and thaws owners. Whether there is one never changes.
     #[serde(default)]
-    pub freezer: Option<PublicKey>,
+    pub authority: Option<PublicKey>,
+    /// Whether that authority may spend a frozen owner's coins. It never changes.
     #[serde(default)]
     pub may_seize: bool,
 }
 
 impl Charter {
     pub fn new(asset: Asset, decimals: u8, redeemer: PublicKey) -> Self {
-        Self { asset, decimals, redeemer, freezer: None, may_seize: false }
+        Self { asset, decimals, redeemer, authority: None, may_seize: false }
     }
 }
 
@@ -61,8 +62,10 @@ pub enum InvalidRotation {
     WeakKey,
     #[error("an asset has at most {MAX_DECIMALS} decimals, and keeps those that it was registered with")]
     Decimals,
-    #[error("no asset can have a freeze authority")]
-    Freezer,
+    #[error(
+        "whether an asset has a freeze authority, and whether that may seize, is fixed when the asset begins. Only an authority can seize"
+    )]
+    Authority,
     #[error(
         "it is not signed for this ledger by the recovery owner, or for a new asset by the ledger's issuer"
     )]
@@ -116,24 +119,41 @@ impl Appointment {
 
     pub fn info(&self) -> AssetInfo {
         let issuer = self.issuer;
-        let of = |Charter { asset, decimals, redeemer, .. }| AssetInfo { asset, decimals, issuer, redeemer };
+        let of = |Charter { asset, decimals, redeemer, authority, may_seize }| AssetInfo {
+            asset,
+            decimals,
+            issuer,
+            redeemer,
+            authority,
+            may_seize,
+        };
         self.charter.map_or(AssetInfo::founding(issuer), of)
     }
 
     /// Who must sign it, if it can follow these rotations at all.
     pub fn signer(&self, ledger: &Ledger, earlier: &[Rotation]) -> Result<PublicKey, InvalidRotation> {
-        let AssetInfo { asset, decimals, issuer, redeemer } = self.info();
+        self.signer_if(false, ledger, earlier)
+    }
+
+    /// The founding asset can get an authority only from a rotation that `is_as_old_as_the_ledger`.
+    fn signer_if(
+        &self,
+        is_as_old_as_the_ledger: bool,
+        ledger: &Ledger,
+        earlier: &[Rotation],
+    ) -> Result<PublicKey, InvalidRotation> {
+        let AssetInfo { asset, decimals, issuer, redeemer, authority, may_seize } = self.info();
         let last = Self::latest_of(asset, ledger, earlier);
+        let powers = |it: Self| (it.info().authority.is_some(), it.info().may_seize);
+        let has_other_powers = !is_as_old_as_the_ledger && last.is_some_and(|it| powers(it) != powers(*self));
         let has_other_decimals = last.is_some_and(|it| it.info().decimals != decimals);
         match () {
             () if self.number as usize != earlier.len() + 1 => Err(InvalidRotation::Number),
-            () if [issuer, redeemer, self.recovery].iter().any(PublicKey::is_weak) => {
+            () if [issuer, redeemer, self.recovery].iter().chain(&authority).any(PublicKey::is_weak) => {
                 Err(InvalidRotation::WeakKey)
             }
             () if decimals > MAX_DECIMALS || has_other_decimals => Err(InvalidRotation::Decimals),
-            () if self.charter.is_some_and(|it| it.freezer.is_some() || it.may_seize) => {
-                Err(InvalidRotation::Freezer)
-            }
+            () if has_other_powers || (may_seize && authority.is_none()) => Err(InvalidRotation::Authority),
             () => Ok(last.map_or_else(|| Self::latest(ledger, earlier).issuer, |it| it.recovery)),
         }
     }
@@ -142,10 +162,10 @@ impl Appointment {
     pub fn digest(&self) -> [u8; 32] {
         let domain = if self.charter.is_some() { CHARTER_DOMAIN } else { DOMAIN };
         let mut bytes = [domain, &self.number.to_be_bytes(), &self.issuer.0, &self.recovery.0].concat();
-        if let Some(Charter { asset, decimals, redeemer, freezer, may_seize }) = self.charter {
-            let freezer = freezer.map_or([0; 32], |it| it.0);
+        if let Some(Charter { asset, decimals, redeemer, authority, may_seize }) = self.charter {
+            let authority = authority.map_or([0; 32], |it| it.0);
             bytes.extend(
-                [&asset.to_bytes()[..], &[decimals], &redeemer.0, &freezer, &[may_seize.into()]].concat(),
+                [&asset.to_bytes()[..], &[decimals], &redeemer.0, &authority, &[may_seize.into()]].concat(),
             );
         }
         Sha256::digest(bytes).into()
@@ -153,9 +173,14 @@ impl Appointment {
 }
 
 impl AssetInfo {
-    /// Who signs a payment of this kind last, unless it is a transfer.
-    pub fn signer(&self, kind: PaymentKind) -> PublicKey {
-        if kind == PaymentKind::Redeem { self.redeemer } else { self.issuer }
+    /// Who signs a payment of this kind last. A transfer needs nobody, and most assets let nobody seize.
+    pub fn signer(&self, kind: PaymentKind) -> Option<PublicKey> {
+        match kind {
+            PaymentKind::Transfer => None,
+            PaymentKind::Mint => Some(self.issuer),
+            PaymentKind::Redeem => Some(self.redeemer),
+            PaymentKind::Seize => self.authority.filter(|_| self.may_seize),
+        }
     }
 }
 
@@ -187,7 +212,9 @@ pub struct Rotation {
 impl Rotation {
     /// Checks that it is the next after all the `earlier` ones, and is rightly signed.
     pub fn check(&self, ledger: &Ledger, earlier: &[Self]) -> Result<(), InvalidRotation> {
-        let (signer, mut rest) = (self.appointment.signer(ledger, earlier)?, &self.proof[..]);
+        let is_as_old_as_the_ledger = earlier.is_empty() && self.since_us == Some(0);
+        let (signer, mut rest) =
+            (self.appointment.signer_if(is_as_old_as_the_ledger, ledger, earlier)?, &self.proof[..]);
         match Proof::read(&mut rest) {
             Ok(proof)
                 if rest.is_empty() && proof.authorizes(signer, &ledger.id, &self.appointment.digest()) =>

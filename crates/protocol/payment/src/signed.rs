@@ -90,9 +90,9 @@ impl SignedPayment {
     }
 
     /// The owner of all its inputs, if that is one plain key. A refund may go there. Others may be able to spend a policy's
-    /// coins, as a shop can a hold's.
+    /// coins, as a shop can a hold's. A seizure has no payer.
     pub fn sole_payer(&self) -> Option<PublicKey> {
-        let payer = self.payment.inputs().next()?.owner;
+        let payer = self.payment.input(*self.first_inputs_of_owners.first()?).owner;
         let is_key = |policy: &Policy| matches!(policy.condition(), Condition::Signed(Signer::Ed25519(_)));
         let is_policy = self.proofs.iter().map(Proof::policy).any(|it| it.owner() == payer && !is_key(it));
         (!is_policy && self.payment.inputs().all(|it| it.owner == payer)).then_some(payer)

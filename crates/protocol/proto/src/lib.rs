@@ -74,6 +74,8 @@ impl v1::LedgerInfo {
                 decimals: it.decimals.try_into().map_err(|_| BadMessage("an asset has too many decimals"))?,
                 issuer: public_key(&it.issuer)?,
                 redeemer: public_key(&it.redeemer)?,
+                authority: (!it.authority.is_empty()).then(|| public_key(&it.authority)).transpose()?,
+                may_seize: it.may_seize,
             })
         };
         self.assets.iter().map(read).collect()
@@ -81,9 +83,10 @@ impl v1::LedgerInfo {
 }
 
 impl From<AssetInfo> for v1::AssetInfo {
-    fn from(AssetInfo { asset, decimals, issuer, redeemer }: AssetInfo) -> Self {
+    fn from(AssetInfo { asset, decimals, issuer, redeemer, authority, may_seize }: AssetInfo) -> Self {
         let [issuer, redeemer] = [issuer, redeemer].map(|it| it.0.to_vec().into());
-        Self { code: asset.to_string(), decimals: decimals.into(), issuer, redeemer }
+        let authority = authority.map(|it| it.0.to_vec().into()).unwrap_or_default();
+        Self { code: asset.to_string(), decimals: decimals.into(), issuer, redeemer, authority, may_seize }
     }
 }
 

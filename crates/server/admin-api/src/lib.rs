@@ -361,3 +361,23 @@ pub struct Issuers {
     /// Whether the last rotation is still under way.
     pub is_unfinished: bool,
 }
+
+/// The orders that freeze and thaw owners, as far as one node has heard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreezeSummary {
+    /// How many owners the finished orders leave frozen. One counts once for each asset.
+    pub frozen: u32,
+    pub max_frozen: u32,
+    /// The number of the last finished order, and how many follow it.
+    pub finished: u32,
+    pub unfinished: u32,
+    /// The numbers of those that a restore has done without.
+    pub lost: std::collections::BTreeSet<u32>,
+    /// For each asset that has a freeze authority, the serial that its next order must have.
+    pub next_serials: std::collections::BTreeMap<tollgate_payment::Asset, u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerState {
+    pub is_frozen: bool,
+}

@@ -116,7 +116,8 @@ impl MovingStore {
             let shards = self.store.numbered_folders(&names::streams(number), 16).await?;
             let streams = shards.into_iter().map(|shard| names::stream(number, shard));
             // Only one folder's names are held at a time.
-            for folder in streams.chain([names::ids(number), names::rotations(number)]) {
+            for folder in streams.chain([names::ids(number), names::rotations(number), names::orders(number)])
+            {
                 let mut suspects = BTreeSet::new();
                 self.store.visit(&folder, |name, size| _ = suspects.insert((name, size))).await?;
                 for other in others.iter().filter(|_| check == CopyCheck::Sizes) {

@@ -9,7 +9,7 @@ use tokio::task::JoinHandle;
 use tollgate_archive::{Mirror, Traffic};
 use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
-use tollgate_payment::Rotation;
+use tollgate_payment::{OrderRecord, Rotation};
 use tollgate_storage::Storage;
 use tollgate_topology::{ClientId, GroupId, NodeId};
 
@@ -110,6 +110,18 @@ impl Archiver {
         self.spawn(
             async move { archive.stores.on_all(|store| store.store_rotation(&rotation)).await.map(drop) },
         )
+    }
+
+    /// It succeeds once every store has the order.
+    pub fn store_order(&self, record: OrderRecord) -> JoinHandle<tollgate_archive::Result<()>> {
+        let archive = self.archive.clone();
+        self.spawn(async move { archive.stores.on_all(|store| store.store_order(&record)).await.map(drop) })
+    }
+
+    /// Reads the order with this number from any store.
+    pub fn read_order(&self, number: u32) -> JoinHandle<tollgate_archive::Result<Option<OrderRecord>>> {
+        let archive = self.archive.clone();
+        self.spawn(async move { archive.stores.order(number).await })
     }
 
     /// This epoch and all before it. `None` until a store has answered.

@@ -82,6 +82,7 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
         let mut folders = vec![names::stream(epoch, route.range.first)];
         if route.range.first == 0 {
             folders.push(names::ids(epoch));
+            folders.extend((!archiver.view.borrow().freezes.is_empty()).then(|| names::orders(epoch)));
             match stores.restore(&names::epoch(epoch)).await {
                 Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
                 Err(error) if error.is_outage() => return Err(error),

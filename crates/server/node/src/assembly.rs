@@ -355,6 +355,14 @@ impl<'a> Parts<'a> {
         };
         // Not on the archive's runtime: a store that hangs must not keep a stolen key in force.
         tokio::spawn(rotator.run());
+        let freezer = crate::freezer::Freezer {
+            id: self.id,
+            view: self.view.subscribe(),
+            lanes: self.lanes.clone(),
+            archiver: self.archiver.clone(),
+            witnesses: self.witnesses.clone(),
+        };
+        tokio::spawn(freezer.run());
     }
 
     fn operator(&self) -> Result<Operator> {
@@ -370,6 +378,7 @@ impl<'a> Parts<'a> {
             view: self.view.subscribe(),
             lanes: Box::new(self.lanes.clone()),
             tokens: self.access.clone(),
+            archiver: self.archiver.clone(),
             removals: Box::new(crate::removals::RemovalCheck {
                 peers: self.peer_views.clone(),
                 witnesses: self.witnesses.clone(),

@@ -28,6 +28,7 @@ mod confirmation;
 mod data_dir;
 mod first_data;
 mod footprint;
+mod freezer;
 mod haste;
 mod join;
 mod lanes;

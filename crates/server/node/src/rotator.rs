@@ -11,7 +11,7 @@ use tollgate_archiver::Archiver;
 use tollgate_directory::{DirectoryCommand, RotationStep, View};
 use tollgate_lane::{Op, ShardReply, Tenure, Write};
 use tollgate_operator::AdminLanes;
-use tollgate_payment::{Ledger, Rotation};
+use tollgate_payment::{ArchivedCounts, Ledger, Rotation};
 use tollgate_topology::{ClientId, NodeId, Route};
 use tollgate_witness::WitnessClient;
 
@@ -51,7 +51,7 @@ impl Rotator {
                 .await?
                 .context("it needs every store of the archive")?;
             // A witness has synced it once it answers. A silent one hears of it before any node's next mark.
-            self.witnesses.note_rotation(number);
+            self.witnesses.note_archived(ArchivedCounts { rotations: number, ..view.archived() });
             join_all(view.witnesses.present().map(|it| self.witnesses.status(it.id))).await;
         }
         // A silent shard must not keep the others from stopping the old issuer.

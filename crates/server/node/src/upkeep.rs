@@ -141,7 +141,7 @@ impl ViewFollower {
         self.witnesses.set_addresses(witness_addresses(view));
         trust(&self.identity, view);
         self.witnesses.revoke(view.revoked_names().map(String::from).collect());
-        self.witnesses.note_rotation(view.rotations.finished().len() as u32);
+        self.witnesses.note_archived(view.archived());
         self.access.update_keyring(view);
     }
 }

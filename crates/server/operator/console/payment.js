@@ -1,6 +1,6 @@
 // Reads a payment's encoding, as docs/protocol.md describes it. It comes from the ledger, so it is not checked.
 
-const KINDS = ["transfer", "mint", "redeem"];
+const KINDS = ["transfer", "mint", "redeem", "seize"];
 
 /** Keys stay in hexadecimal, and amounts are BigInts. */
 export function decode(id, encoded) {

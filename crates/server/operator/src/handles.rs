@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use tollgate_api::{Caller, Denied};
 use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
 use tollgate_lane::{Inspection, LaneStats};
+use tollgate_payment::{Asset, PublicKey};
 use tollgate_topology::{GroupId, NodeId};
 use tollgate_witness_rules::LastResort;
 
@@ -18,6 +19,9 @@ pub trait AdminLanes: Send + Sync {
     /// Fetches the totals of a replica on any node. The request or its response may be lost, so the caller
     /// needs a timeout.
     fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>>;
+
+    /// `None` if the shard that is asked does not answer in time.
+    fn is_frozen(&self, owner: PublicKey, asset: Asset) -> BoxFuture<'_, Option<bool>>;
 
     /// Returns true once every lane of that node has the statement. It may be lost, so the caller needs a timeout.
     fn abandon(&self, node: NodeId, resort: LastResort) -> BoxFuture<'_, bool>;

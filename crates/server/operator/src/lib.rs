@@ -10,6 +10,7 @@ mod chart;
 mod coalesce;
 mod console;
 mod format;
+mod freezes;
 mod guards;
 mod handles;
 mod issuers;

@@ -37,6 +37,7 @@ pub struct Operator {
     pub view: watch::Receiver<Arc<View>>,
     pub lanes: Box<dyn AdminLanes>,
     pub tokens: Arc<dyn Tokens>,
+    pub archiver: Arc<Archiver>,
     pub removals: Box<dyn Removals>,
     pub readiness: Arc<dyn Readiness>,
     pub raised: watch::Receiver<RaisedAlarms>,

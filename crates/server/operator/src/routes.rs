@@ -17,7 +17,7 @@ use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
-    RotationStep, Settings, View, WitnessError, WitnessLifecycle, WitnessStatus,
+    OrderStep, RotationStep, Settings, View, WitnessError, WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::{PaymentId, Rotation};
@@ -33,10 +33,10 @@ use crate::{audit, coalesce, console, guards, issuers, restartable, roll_call, w
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
 
-type ThisNode = State<Arc<Operator>>;
-type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
-type Param<T> = std::result::Result<Path<T>, PathRejection>;
-type Result<T = StatusCode> = std::result::Result<T, ApiError>;
+pub(crate) type ThisNode = State<Arc<Operator>>;
+pub(crate) type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
+pub(crate) type Param<T> = std::result::Result<Path<T>, PathRejection>;
+pub(crate) type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
     let console = console::router(node.index_url.clone());
@@ -58,6 +58,9 @@ pub fn routes() -> Router<Arc<Operator>> {
         .route("/v1/admin/upgrade/hold", put(hold_format).delete(release_format))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/issuers", get(list_issuers).post(rotate))
+        .route("/v1/admin/freezes/orders/{number}", get(crate::freezes::order).layer(leased.clone()))
+        .route("/v1/admin/freezes/owners/{owner}", get(crate::freezes::owner).layer(leased.clone()))
+        .route("/v1/admin/freezes", get(crate::freezes::summary).post(crate::freezes::submit))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
@@ -414,9 +417,10 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
 }
 
 /// Gives a command to the directory, and logs who gave it and what came of it.
-async fn give(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> CommandOutcome {
+pub(crate) async fn give(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> CommandOutcome {
     let what = match &command {
         DirectoryCommand::Issue(Credential { name, scopes, .. }) => format!("Issue({name:?}, {scopes:?})"),
+        DirectoryCommand::Freeze(OrderStep::Begin { signed, .. }) => format!("{:?}", signed.order),
         command => format!("{command:?}"),
     };
     let admin = admin_name(node, headers);
@@ -448,11 +452,11 @@ fn by_admin(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> 
     }
 }
 
-fn read<T>(body: JsonParam<T>) -> Result<T> {
+pub(crate) fn read<T>(body: JsonParam<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 
-fn param<T>(param: Param<T>) -> Result<T> {
+pub(crate) fn param<T>(param: Param<T>) -> Result<T> {
     param.map(|Path(value)| value).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_mesh::{Channel, ChannelReader, Messages};
+use tollgate_payment::ArchivedCounts;
 use tollgate_pki::{Identity, Role};
 use tollgate_witness_rules::{MarkReply, MarkRequest, Receipt, WitnessId};
 
@@ -177,8 +178,9 @@ impl WitnessClient {
         }
     }
 
-    /// Tells every witness that all stores have this rotation.
-    pub fn note_rotation(&self, number: u32) {
+    /// Tells every witness how many rotations and orders all stores have, as one number that never falls.
+    pub fn note_archived(&self, counts: ArchivedCounts) {
+        let number = counts.into();
         if self.caller.last_rotation.fetch_max(number, Relaxed) < number {
             let messages = Messages::of(&Request::NoteRotation(number));
             self.lines.read().values().for_each(|it| it.line.send(&self.caller, &messages));

@@ -50,6 +50,14 @@ impl Operator {
         self.ask_until_final(async |admin| admin.rotate(rotation).await).await.context("replacing the issuer")
     }
 
+    pub async fn give_order(&self, order: &tollgate_payment::SignedOrder) -> Result<()> {
+        self.ask_until_final(async |admin| admin.give_order(order).await).await.context("freezing or thawing")
+    }
+
+    pub async fn begin_order(&self, order: &tollgate_payment::SignedOrder) -> Result<()> {
+        self.ask_until_final(async |admin| admin.begin_order(order).await).await.context("beginning an order")
+    }
+
     pub async fn register_own(
         &self,
         issuer: &tollgate_payment::Issuer,

@@ -73,6 +73,11 @@ async fn assets() {
     restore_by("assets").await;
 }
 
+#[tokio::test]
+async fn freeze() {
+    restore_by("freeze").await;
+}
+
 async fn restore_by(scenario: &str) {
     let (python, _room) = (&*programs::DUCKDB_PYTHON, ROOM.acquire().await);
     let mut chaos = Command::new(CHAOS);

@@ -31,6 +31,7 @@ mod drops;
 mod event_queue;
 mod excuses;
 mod faults;
+mod freezer;
 mod horizon;
 mod ledger_checker;
 mod mix;

@@ -32,6 +32,9 @@ struct Args {
     /// Register assets during the storm, and then mint, exchange and redeem them.
     #[arg(long, conflicts_with_all = ["attack", "twins", "hostile", "teams", "old_format"])]
     assets: bool,
+    /// As with assets, and freeze, thaw and seize too.
+    #[arg(long, conflicts_with_all = ["attack", "twins", "hostile", "teams", "old_format", "assets"])]
+    freezes: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -84,6 +87,7 @@ fn main() -> anyhow::Result<ExitCode> {
         None if args.twins => Scenario::Twins,
         None if args.hostile => Scenario::Hostile,
         None if args.assets => Scenario::Assets,
+        None if args.freezes => Scenario::Freezes,
         None if args.teams => Scenario::Teams,
         None => Scenario::Storm,
     };

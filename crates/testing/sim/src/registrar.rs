@@ -47,7 +47,9 @@ impl World {
 
     fn tell_next_shard(&mut self) {
         let Some((asset, server)) = self.registrar.next().zip(self.any_running()) else { return };
-        let tenure = Tenure { number: self.registrar.finished as u32 + 1, asset, ..Tenure::default() };
+        let seizer = (asset.code() == crate::freezer::SEIZABLE.as_bytes()).then_some(None);
+        let tenure =
+            Tenure { number: self.registrar.finished as u32 + 1, asset, seizer, ..Tenure::default() };
         let write = Write::SetTenure { at: self.registrar.at, tenure: Box::new(tenure) };
         self.feed(server, 0, SimInput::AskShard(self.registrar.tag(), Box::new(Op::Write(write))));
     }

@@ -21,6 +21,8 @@ pub enum Scenario {
     Teams,
     /// A storm in which assets are registered, and then minted, exchanged and redeemed.
     Assets,
+    /// The same, while owners are frozen, thawed and seized from.
+    Freezes,
     /// Hostile clients, amid many moves, splits and horizons.
     Hostile,
     /// The seed chooses only its timings and sizes.
@@ -42,7 +44,7 @@ impl Scenario {
     pub fn run(self, seed: u64) -> SimReport {
         let storm = |rng: &mut SimRng| Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng);
         let draw = |rng: &mut SimRng| match self {
-            Self::Storm | Self::StormInFormat(_) | Self::Assets => storm(rng),
+            Self::Storm | Self::StormInFormat(_) | Self::Assets | Self::Freezes => storm(rng),
             Self::StormLike(other) => storm(&mut SimRng::new(other)),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Teams => Mix::draw_teams(rng).with_witnesses(rng).with_more_forgetting(rng),
@@ -62,6 +64,12 @@ impl Scenario {
             Self::Assets => {
                 world.workload.turn_to_assets();
                 world.register_assets();
+                world.play();
+            }
+            Self::Freezes => {
+                world.workload.turn_to_freezes();
+                world.register_assets();
+                world.start_freezing();
                 world.play();
             }
             Self::Hostile => {

@@ -46,6 +46,7 @@ impl World {
     /// Returns `None` if a group has lost its majority for good, since no progress is promised then.
     fn expect_progress(&mut self) -> Option<()> {
         self.wait_for_claims_to_end()?;
+        self.wait_for(REPAIRS_END_WITHIN, Self::everybody_thawed)?;
         self.wait_for(ANSWERS_COME_WITHIN, Self::every_client_answered)?;
 
         let plan = self.workload.spend_everything(&self.ledger_checker);
@@ -264,7 +265,11 @@ impl World {
 
         // The reference keeps its own sums, and shares none of that code with the shards.
         let (mut expected, mut unspent) = (BTreeMap::<Asset, Issued>::new(), BTreeMap::<Asset, u128>::new());
-        for payment in self.ledger_checker.accepted().filter(|it| it.kind() != PaymentKind::Transfer) {
+        for payment in self
+            .ledger_checker
+            .accepted()
+            .filter(|it| matches!(it.kind(), PaymentKind::Mint | PaymentKind::Redeem))
+        {
             let taken = payment.inputs().map(|it| (it.asset, i128::from(it.amount.get())));
             let given = payment.outputs().map(|it| (it.asset, -i128::from(it.amount.get())));
             for (asset, amount) in taken.chain(given) {

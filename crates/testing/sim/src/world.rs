@@ -53,6 +53,7 @@ pub enum Event {
     Change,
     Maintenance,
     Register,
+    Freeze(u64),
 }
 
 pub struct World {
@@ -82,6 +83,7 @@ pub struct World {
     pub clients: Clients,
     pub ledger_checker: LedgerChecker,
     pub registrar: Registrar,
+    pub freezer: crate::freezer::Freezer,
     pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
     pub witness_checker: WitnessChecker,
@@ -161,6 +163,7 @@ impl World {
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
             registrar: Registrar::default(),
+            freezer: Default::default(),
             horizon_checker: HorizonChecker::default(),
             witness_checker: WitnessChecker::default(),
             time_checker: TimeChecker::default(),
@@ -244,6 +247,7 @@ impl World {
                 self.recur(self.mix.change_gap, event);
             }
             Event::Register => self.register_assets(),
+            Event::Freeze(answers) => self.run_freezer(answers),
             Event::Maintenance => {
                 self.do_maintenance();
                 self.event_queue.plan(MAINTENANCE_GAP, event);

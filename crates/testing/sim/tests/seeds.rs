@@ -151,6 +151,15 @@ fn each_asset_keeps_its_supply() {
 }
 
 #[test]
+fn no_shard_takes_what_an_order_forbids() {
+    let report = run_all(0..60, 1, |seed| Scenario::Freezes.run(seed));
+    assert_eq!(report.failures, []);
+    for step in ["every shard took a step", "a payment was refused", "a seizure was accepted"] {
+        assert!(report.reached.contains_key(&*format!("freezes: {step}")), "{step}");
+    }
+}
+
+#[test]
 fn hostile_clients_get_right_answers() {
     assert_eq!(run_all(0..60, 1, |seed| Scenario::Hostile.run(seed)).failures, []);
 }

@@ -10,11 +10,12 @@ use tollgate_client::wallet::read_policy;
 use tollgate_client::{Client, ConnectArgs};
 use tollgate_durable::Readers;
 use tollgate_payment::{
-    Address, Amount, Appointment, Asset, AssetInfo, Charter, Draft, Input, MAX_DECIMALS, Money, Output,
-    Payee, PaymentKind, Policy, PublicKey,
+    Address, Amount, Appointment, Asset, AssetInfo, Charter, Draft, FreezeAction, FreezeOrder, Input,
+    MAX_DECIMALS, MAX_ORDER_OWNERS, Money, Output, Payee, PaymentKind, Policy, PublicKey,
 };
 
 use super::file::{ProposalFile, Subject};
+use crate::freeze::{name_of, orders, orders::Targets, seizure::Seizure};
 use crate::operate::connect;
 
 #[derive(clap::Subcommand)]
@@ -66,6 +67,20 @@ pub enum Drafting {
         #[command(flatten)]
         new: NewPayment,
     },
+    /// Propose to stop owners from spending an asset. Its freeze authority signs, and an admin submits
+    Freeze(NewOrder),
+    /// Propose to let frozen owners spend again
+    Thaw(NewOrder),
+    /// Propose to move a frozen owner's money. The asset's freeze authority signs
+    Seize {
+        #[command(flatten)]
+        seizure: Seizure,
+        /// The authority's policy, or a file that holds it, unless the authority is one key
+        #[arg(long, value_name = "POLICY", value_parser = read_policy)]
+        signed_by: Option<Policy>,
+        #[command(flatten)]
+        new: NewPayment,
+    },
     /// Propose to add an asset to the ledger. The ledger's present issuer signs, and an admin submits
     Register {
         /// 1 to 8 capital letters and digits, such as EUR. It can never be changed or removed
@@ -79,16 +94,22 @@ pub enum Drafting {
         /// The address that signs its redemptions [default: its issuer]
         #[arg(long, value_name = "ADDRESS")]
         redeemer: Option<Address>,
-        /// The address that alone may replace those two. If its keys are lost, nobody can
+        /// The address that alone may replace the others. If its keys are lost, nobody can
         #[arg(long, value_name = "ADDRESS")]
         recovery: Address,
+        /// The address that may freeze its owners. Without one, they can never be frozen
+        #[arg(long, value_name = "ADDRESS")]
+        freeze_authority: Option<Address>,
+        /// Let that authority spend a frozen owner's coins. It can never be changed
+        #[arg(long, requires = "freeze_authority")]
+        may_seize: bool,
         /// The policy of the ledger's issuer, or a file that holds it, unless that issuer is one key
         #[arg(long, value_name = "POLICY", value_parser = read_policy)]
         signed_by: Option<Policy>,
         #[command(flatten)]
         new: NewFile,
     },
-    /// Propose to replace an asset's issuer, redeemer or recovery owner. The present recovery owner signs, and an admin submits
+    /// Propose to replace an asset's issuer, redeemer, freeze authority or recovery owner. The present recovery owner signs, and an admin submits
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Rotate {
         /// The asset [default: the founding one]
@@ -103,12 +124,26 @@ pub enum Drafting {
         /// The address that alone may sign the next rotation. If its keys are lost, there is none [default: as now]
         #[arg(long, value_name = "ADDRESS", group = "change")]
         recovery: Option<Address>,
+        /// The address that freezes and thaws from then on, if the asset has such an authority [default: as now]
+        #[arg(long, value_name = "ADDRESS", group = "change")]
+        freeze_authority: Option<Address>,
         /// The present recovery owner's policy, or a file that holds it, unless that owner is one key
         #[arg(long, value_name = "POLICY", value_parser = read_policy)]
         signed_by: Option<Policy>,
         #[command(flatten)]
         new: NewFile,
     },
+}
+
+#[derive(clap::Args)]
+pub struct NewOrder {
+    #[command(flatten)]
+    targets: Targets,
+    /// The authority's policy, or a file that holds it, unless the authority is one key
+    #[arg(long, value_name = "POLICY", value_parser = read_policy)]
+    signed_by: Option<Policy>,
+    #[command(flatten)]
+    file: NewFile,
 }
 
 #[derive(clap::Args)]
@@ -178,7 +213,29 @@ pub async fn run(command: Drafting) -> Result<()> {
             let (inputs, change) = source.choose(&new, Money { amount, asset }).await?;
             new.write(Draft::redeem(inputs, Vec::from_iter(change)), vec![source.from], issuer_policy).await
         }
-        Drafting::Register { code, decimals, issuer, redeemer, recovery, signed_by, new } => {
+        Drafting::Freeze(new) => new.write(FreezeAction::Freeze).await,
+        Drafting::Thaw(new) => new.write(FreezeAction::Thaw).await,
+        Drafting::Seize { seizure, signed_by, new } => {
+            let mut drafts = seizure.drafts(&new.file.connect, &new.client()?).await?;
+            if drafts.len() > 1 {
+                eprintln!(
+                    "The owner's coins need {} seizures. Once this one is submitted, propose the next.",
+                    drafts.len()
+                );
+            }
+            new.write(drafts.swap_remove(0), Vec::new(), signed_by).await
+        }
+        Drafting::Register {
+            code,
+            decimals,
+            issuer,
+            redeemer,
+            recovery,
+            freeze_authority,
+            may_seize,
+            signed_by,
+            new,
+        } => {
             let known = connect(&new.connect).await?.issuers().await?;
             ensure!(!code.is_founding(), "an asset needs a code");
             let is_new = Appointment::latest_of(code, &known.ledger, &known.rotations).is_none();
@@ -186,18 +243,23 @@ pub async fn run(command: Drafting) -> Result<()> {
                 is_new,
                 "{code} is already registered; `proposal rotate --asset {code}` replaces its keys"
             );
-            let charter = Some(Charter::new(code, decimals, redeemer.unwrap_or(issuer).0));
+            let authority = freeze_authority.map(|it| it.0);
+            let charter = Some(Charter {
+                authority,
+                may_seize,
+                ..Charter::new(code, decimals, redeemer.unwrap_or(issuer).0)
+            });
             let appointment = Appointment {
                 charter,
                 ..Appointment::new(known.rotations.len() as u32 + 1, issuer.0, recovery.0)
             };
             new.write_rotation(&known, appointment, signed_by, "the ledger's issuer")
         }
-        Drafting::Rotate { asset, issuer, redeemer, recovery, signed_by, new } => {
+        Drafting::Rotate { asset, issuer, redeemer, recovery, freeze_authority, signed_by, new } => {
             let known = connect(&new.connect).await?.issuers().await?;
             let last = Appointment::latest_of(asset, &known.ledger, &known.rotations)
                 .with_context(|| unregistered(asset))?;
-            let old @ AssetInfo { decimals, .. } = last.info();
+            let old @ AssetInfo { decimals, may_seize, .. } = last.info();
             ensure!(
                 recovery.is_some() || last.recovery != last.issuer,
                 "the old issuer is also the recovery owner, and could appoint itself again; give --recovery too"
@@ -205,12 +267,13 @@ pub async fn run(command: Drafting) -> Result<()> {
             let issuer = issuer.map_or(old.issuer, |it| it.0);
             let redeemer =
                 redeemer.map_or(if old.redeemer == old.issuer { issuer } else { old.redeemer }, |it| it.0);
+            let authority = freeze_authority.map(|it| it.0).or(old.authority);
             let appointment = Appointment {
                 number: known.rotations.len() as u32 + 1,
                 issuer,
                 recovery: recovery.map_or(last.recovery, |it| it.0),
-                charter: (!asset.is_founding() || redeemer != issuer)
-                    .then_some(Charter::new(asset, decimals, redeemer)),
+                charter: (!asset.is_founding() || redeemer != issuer || authority.is_some())
+                    .then_some(Charter { authority, may_seize, ..Charter::new(asset, decimals, redeemer) }),
             };
             new.write_rotation(&known, appointment, signed_by, "the recovery owner")
         }
@@ -261,12 +324,15 @@ impl NewPayment {
         let body = draft.expiring(client.expiry().await?).seal()?;
         let (assets, asset) = (client.assets().await?, body.first_asset());
         let offices = assets.iter().find(|it| it.asset == asset).with_context(|| unregistered(asset))?;
-        let issuer = offices.signer(body.kind());
+        let mut issuer = offices.issuer;
         if body.needs_issuer() {
-            let role = if body.kind() == PaymentKind::Redeem && issuer != offices.issuer {
-                "the redeemer"
-            } else {
-                "the issuer"
+            issuer = offices
+                .signer(body.kind())
+                .with_context(|| format!("{} allows no seizure", name_of(asset)))?;
+            let role = match body.kind() {
+                PaymentKind::Seize => "the freeze authority",
+                PaymentKind::Redeem if issuer != offices.issuer => "the redeemer",
+                _ => "the issuer",
             };
             policies.push(policy_of(issuer, issuer_policy, role)?);
         }
@@ -275,6 +341,22 @@ impl NewPayment {
             Subject::Payment { body, issuer },
             policies,
         ))
+    }
+}
+
+impl NewOrder {
+    async fn write(self, action: FreezeAction) -> Result<()> {
+        let [order] = <[_; 1]>::try_from(self.targets.orders(action)?).ok().with_context(|| {
+            format!("a proposal names at most {MAX_ORDER_OWNERS} owners; divide the list")
+        })?;
+        let admin = connect(&self.file.connect).await?;
+        let order = FreezeOrder { serial: orders::next_serial(&admin, order.asset).await?, ..order };
+        let known = admin.issuers().await?;
+        let appointed = Appointment::latest_of(order.asset, &known.ledger, &known.rotations);
+        let signer =
+            appointed.and_then(|it| it.info().authority).with_context(|| unregistered(order.asset))?;
+        let policy = policy_of(signer, self.signed_by, "the freeze authority")?;
+        self.file.write(&ProposalFile::new(known.ledger, Subject::Order { order, signer }, vec![policy]))
     }
 }
 

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tollgate_client::wallet::read_text;
 use tollgate_export::show_time;
 use tollgate_payment::{
-    Address, Appointment, Ledger, Payment, PaymentKind, Policy, Proof, Proposal, PublicKey, Rotation,
-    Signature, SignedPayment, Signer, show_reference,
+    Address, Appointment, FreezeAction, FreezeOrder, Ledger, Payment, PaymentKind, Policy, Proof, Proposal,
+    PublicKey, Rotation, Signature, SignedOrder, SignedPayment, Signer, show_reference,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub enum Subject {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_charter: bool,
     },
+    Order {
+        order: FreezeOrder,
+        signer: PublicKey,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,6 +50,7 @@ struct HexSignature(#[serde(with = "hex")] Signature);
 pub enum Complete {
     Payment(SignedPayment),
     Rotation(Rotation),
+    Order(SignedOrder),
 }
 
 impl ProposalFile {
@@ -70,6 +75,7 @@ impl ProposalFile {
         match &self.subject {
             Subject::Payment { body, .. } => body.digest(),
             Subject::Rotation { appointment, .. } => appointment.digest(),
+            Subject::Order { order, .. } => order.digest(),
         }
     }
 
@@ -97,15 +103,20 @@ impl ProposalFile {
     pub fn complete(&self) -> Result<Complete> {
         let (ledger, policies) = (self.ledger, self.policies.clone());
         let signatures = self.signatures.iter().map(|(signer, signature)| (*signer, signature.0)).collect();
+        let prove = |signer| {
+            let mut proofs = self.policies.iter().map(|policy| Proof::new(policy.clone(), &signatures));
+            let proof = proofs.find(|proof| proof.authorizes(signer, &ledger.id, &self.digest()));
+            proof.map(|it| it.encode()).context("its signer's policy needs more signatures")
+        };
         Ok(match self.subject {
             Subject::Payment { ref body, issuer } => Complete::Payment(
                 Proposal { ledger, payment: body.clone(), issuer, policies, signatures }.finish()?,
             ),
             Subject::Rotation { appointment, signer, .. } => {
-                let mut proofs = policies.into_iter().map(|policy| Proof::new(policy, &signatures));
-                let proof = proofs.find(|proof| proof.authorizes(signer, &ledger.id, &self.digest()));
-                let proof = proof.context("its signer's policy needs more signatures")?.encode();
-                Complete::Rotation(Rotation { appointment, proof, since_us: None })
+                Complete::Rotation(Rotation { appointment, proof: prove(signer)?, since_us: None })
+            }
+            Subject::Order { ref order, signer } => {
+                Complete::Order(SignedOrder { order: order.clone(), proof: prove(signer)? })
             }
         })
     }
@@ -118,8 +129,9 @@ impl fmt::Display for ProposalFile {
         match &self.subject {
             Subject::Payment { body, .. } => {
                 writeln!(f, "payment    {}", body.id())?;
+                let verb = if body.kind() == PaymentKind::Seize { "seizes" } else { "spends" };
                 body.inputs()
-                    .try_for_each(|it| writeln!(f, "spends     {} of {}", it.money(), Address(it.owner)))?;
+                    .try_for_each(|it| writeln!(f, "{verb:10} {} of {}", it.money(), Address(it.owner)))?;
                 let verb = if body.kind() == PaymentKind::Mint { "mints" } else { "pays" };
                 body.outputs()
                     .try_for_each(|it| writeln!(f, "{verb:10} {} to {}", it.money(), Address(it.owner)))?;
@@ -135,6 +147,14 @@ impl fmt::Display for ProposalFile {
                 writeln!(f, "rotation   {}", appointment.number)?;
                 let offices = crate::issuers::offices(appointment);
                 offices.lines().try_for_each(|line| writeln!(f, "{}", line.replacen(' ', "  ", 1)))?;
+            }
+            Subject::Order { order, .. } => {
+                writeln!(f, "order      {} of {}", order.serial, crate::freeze::name_of(order.asset))?;
+                let verb = if order.action == FreezeAction::Freeze { "freezes" } else { "thaws" };
+                order.owners.iter().try_for_each(|it| writeln!(f, "{verb:10} {}", Address(*it)))?;
+                if !order.reference.is_empty() {
+                    writeln!(f, "reference  {}", show_reference(order.reference.as_bytes()))?;
+                }
             }
         }
         self.signatures.keys().try_for_each(|signer| writeln!(f, "signed by  {signer}"))?;

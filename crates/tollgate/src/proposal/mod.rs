@@ -1,4 +1,4 @@
-//! `tollgate proposal`: payments, registrations and rotations whose signers are on several machines.
+//! `tollgate proposal`: payments, registrations, rotations and orders to freeze whose signers are on several machines.
 
 mod drafting;
 mod file;
@@ -13,6 +13,7 @@ use tollgate_payment::{Address, Rotation, Signature, SignedPayment, Signer};
 
 use self::file::{Complete, ProposalFile};
 use crate::folders::write_text;
+use crate::freeze::orders;
 use crate::operate::connect;
 
 /// A rotation that has finished waits this long for a node that has yet to hear of it.
@@ -24,7 +25,7 @@ Example:
   tollgate proposal sign rent.json --key ann/key        # on each signer's machine
   tollgate proposal submit rent.json";
 
-/// Gather signatures for a policy's payment, to register an asset, or to replace an issuer
+/// Gather signatures for a policy's payment, to register an asset, to replace an issuer, or to freeze owners
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLE)]
 pub enum ProposalCommand {
@@ -92,6 +93,13 @@ pub async fn run(command: ProposalCommand) -> Result<()> {
             files[1..].iter().try_for_each(|copy| proposal.merge(ProposalFile::read(copy)?))?;
             match proposal.complete()? {
                 Complete::Payment(signed) => pay(&connect, &signed, deadline).await?,
+                Complete::Order(signed) => {
+                    orders::submit(&connect, &signed, true, Instant::now() + deadline).await?;
+                    println!(
+                        "{}",
+                        orders::outcome(signed.order.action, signed.order.owners.len(), signed.order.asset)
+                    );
+                }
                 Complete::Rotation(rotation) => {
                     rotate(&connect, &rotation, Instant::now() + deadline).await?
                 }

@@ -42,6 +42,9 @@ pub struct Args {
     /// Go on although every store has lost a rotation. The issuer that it replaced can then mint again
     #[arg(long)]
     without_lost_rotation: bool,
+    /// Go on although every store has lost an order that froze or thawed owners. It then has no effect
+    #[arg(long)]
+    without_lost_orders: bool,
     /// The store of a `tollgate follow`, as one more source of payments. It may be repeated
     #[arg(long, value_name = "URL|DIR")]
     follower: Vec<String>,
@@ -81,6 +84,7 @@ pub async fn run(args: Args) -> Result<()> {
             issuer,
             until: args.until,
             does_without_rotation: args.without_lost_rotation,
+            does_without_orders: args.without_lost_orders,
             max_lifetime,
             clock,
         };

@@ -6,15 +6,17 @@ use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
-use tollgate_admin_api::{CHALLENGE_HEADER, PROOF_HEADER, Statement, request_statement};
+use tollgate_admin_api::{CHALLENGE_HEADER, OwnerState, PROOF_HEADER, Statement, request_statement};
 use tollgate_client::Endpoint;
-use tollgate_payment::{Appointment, Asset, Charter, Issuer, PaymentId, Rotation};
+use tollgate_payment::{
+    Appointment, Asset, Charter, Issuer, OrderRecord, PaymentId, PublicKey, Rotation, SignedOrder,
+};
 use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, FormatRaise, Issued,
-    Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
+    Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, FormatRaise,
+    FreezeSummary, Issued, Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -176,6 +178,29 @@ impl Admin {
         let begun = Appointment::latest_of(asset, &known.ledger, &known.rotations)
             .filter(|it| it.info() == new.info());
         self.rotate(&issuer.appoint(&known.ledger.id, begun.unwrap_or(new))).await
+    }
+
+    pub async fn freezes(&self) -> Result<FreezeSummary, Error> {
+        self.fetch(self.request(Method::GET, "/v1/admin/freezes")).await
+    }
+
+    /// Returns once the order holds on every shard and after any restore. It may be repeated until the asset's next order has finished.
+    pub async fn give_order(&self, signed: &SignedOrder) -> Result<(), Error> {
+        self.act(self.request(Method::POST, "/v1/admin/freezes").json(signed)).await
+    }
+
+    /// Returns once the cluster has taken the order. It has finished when any later one has.
+    pub async fn begin_order(&self, signed: &SignedOrder) -> Result<(), Error> {
+        self.act(self.request(Method::POST, "/v1/admin/freezes?wait=false").json(signed)).await
+    }
+
+    pub async fn order(&self, number: u32) -> Result<OrderRecord, Error> {
+        self.fetch(self.request(Method::GET, &format!("/v1/admin/freezes/orders/{number}"))).await
+    }
+
+    pub async fn is_frozen(&self, owner: PublicKey, asset: Asset) -> Result<bool, Error> {
+        let path = format!("/v1/admin/freezes/owners/{owner}?asset={asset}");
+        self.fetch(self.request(Method::GET, &path)).await.map(|it: OwnerState| it.is_frozen)
     }
 
     /// Starts to empty the node with this name or ID.

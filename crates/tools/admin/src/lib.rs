@@ -8,7 +8,8 @@ mod client;
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
     AbandonWitnesses, Abandoned, AddWitness, AssetBooks, Audit, Authorities, CredentialInfo, FormatRaise,
-    Issued, Issuers, LostNodes, NodeStats, OldClaimReport, RaiseSchedule, Removed, RollCall, WitnessList,
+    FreezeSummary, Issued, Issuers, LostNodes, NodeStats, OldClaimReport, RaiseSchedule, Removed, RollCall,
+    WitnessList,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,

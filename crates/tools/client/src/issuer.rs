@@ -27,7 +27,7 @@ impl Client {
         issuer.ok_or_else(|| Error::Unavailable("the node lists no founding asset".into()))
     }
 
-    /// Who signs this asset's mints or redemptions, or `None` if it is not registered. A node that does not name `expected`
+    /// Who signs this asset's mints, redemptions or seizures, or `None` if nobody can. A node that does not name `expected`
     /// is given time to hear of a rotation.
     pub async fn authority_expecting(
         &self,
@@ -38,8 +38,7 @@ impl Client {
         let deadline = Instant::now() + NEWS_WITHIN;
         loop {
             let listed = self.assets().await?.into_iter().find(|it| it.asset == asset);
-            let authority =
-                listed.map(|it| if kind == PaymentKind::Redeem { it.redeemer } else { it.issuer });
+            let authority = listed.and_then(|it| it.signer(kind));
             if authority == Some(expected) || Instant::now() >= deadline {
                 return Ok(authority);
             }

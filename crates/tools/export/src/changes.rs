@@ -10,6 +10,7 @@ use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
 use tollgate_payment::{Asset, Backend, Issued, Ledger, Rotation, SignedPayment, Supply, Verifier};
 use tollgate_topology::Timestamp;
 
+use crate::freezes::FreezeHistory;
 use crate::issuers::check_terms;
 use crate::manifest::{Frontier, Highest, Manifest, Place, Run};
 use crate::merge::order_within_places;
@@ -60,9 +61,10 @@ pub(crate) struct Sorter {
     pub source: Source,
     pub step: Step,
     pub sink: Sink,
-    /// If it is given, signatures are checked too, and issuers against the `rotations`.
+    /// If it is given, signatures are checked too, and issuers against the `rotations`, and owners against the `freezes`.
     pub ledger: Option<Ledger>,
     pub rotations: Arc<[Rotation]>,
+    pub freezes: Arc<FreezeHistory>,
 }
 
 impl Sorter {
@@ -117,8 +119,8 @@ impl Sorter {
                 }
                 payments.retain(|it| after < it.timestamp && it.timestamp <= to);
                 let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
-                let rotations = self.rotations.clone();
-                let (rows, sums) = compute(move || rows_of(payments, ledger, &rotations)).await?;
+                let (rotations, freezes) = (self.rotations.clone(), self.freezes.clone());
+                let (rows, sums) = compute(move || rows_of(payments, ledger, &rotations, &freezes)).await?;
                 totals += sums;
                 // If the receiver has gone, its error ends the share.
                 _ = batches.send(rows).await;
@@ -133,6 +135,7 @@ fn rows_of(
     payments: Vec<Accepted>,
     ledger: Option<Ledger>,
     rotations: &[Rotation],
+    freezes: &FreezeHistory,
 ) -> Result<(Vec<CoinRow>, Totals), Violation> {
     let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
     let (mut unverified, mut supply) = (Vec::new(), Supply::default());
@@ -154,6 +157,7 @@ fn rows_of(
         supply.note(payment);
         if let Some(ledger) = &ledger {
             check_terms((ledger, rotations), payment, timestamp)?;
+            freezes.check(payment, timestamp)?;
             unverified.push(signed);
         }
     }

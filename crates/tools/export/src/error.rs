@@ -46,6 +46,12 @@ pub enum Violation {
         "rotation {0} is not signed by the recovery owner, or the issuer that was given is not the founding one"
     )]
     ForgedRotation(u32),
+    #[error("order {0} is not signed by its asset's freeze authority, or is out of turn")]
+    ForgedOrder(u32),
+    #[error("payment {0} spends the coin of an owner that was frozen then")]
+    Frozen(PaymentId),
+    #[error("payment {0} seizes the coin of an owner that was not frozen then")]
+    NotFrozen(PaymentId),
     #[error("the issuer in ledger.json or --issuer is not the founding one: it did not sign the mint {0}")]
     NotFounder(PaymentId),
     #[error("the unspent coins are {}, but the payments add up to {}", .0[0], .0[1])]

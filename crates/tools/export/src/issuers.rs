@@ -64,7 +64,7 @@ impl From<LastIssuer> for Stored {
 
 impl LastIssuer {
     pub fn note(&mut self, payment: &Payment, timestamp: u64) {
-        if payment.needs_issuer()
+        if matches!(payment.kind(), PaymentKind::Mint | PaymentKind::Redeem)
             && (payment.terms().issuer.is_some() || !payment.first_asset().is_founding())
         {
             let office = (payment.first_asset(), Some(payment.kind() == PaymentKind::Redeem));
@@ -166,11 +166,7 @@ pub(crate) fn check_terms(
 ) -> Result<(), Violation> {
     let terms = payment.terms();
     let appointed = || {
-        Some(
-            Appointment::at(payment.first_asset(), ledger, rotations, timestamp)?
-                .info()
-                .signer(payment.kind()),
-        )
+        Appointment::at(payment.first_asset(), ledger, rotations, timestamp)?.info().signer(payment.kind())
     };
     if Timestamp(timestamp).seconds() < terms.not_before.into() {
         return Err(Violation::TooEarly(payment.id()));

@@ -121,6 +121,7 @@ impl Job {
                     sink,
                     ledger: None,
                     rotations: [].into(),
+                    freezes: Arc::default(),
                 };
                 share.changes = Arc::new(sorter).sort(number, *shares).await?;
             }

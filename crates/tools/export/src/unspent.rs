@@ -164,6 +164,10 @@ impl Request {
             Some(ledger) => source.rotations(ledger.issuer).await?.into(),
             None => [].into(),
         };
+        let freezes = Arc::new(match ledger {
+            Some(_) => source.freeze_history(&rotations).await?,
+            None => Default::default(),
+        });
         let folder = TempDir::with_prefix_in("tollgate-sort-", &self.scratch).map_err(Error::Scratch)?;
         let store = Store::directory(folder.path())?;
         Archive::create(
@@ -175,7 +179,14 @@ impl Request {
         let scratch = Stores::new(source.ledger(), vec![store]);
         let sorter = |step: Step, ledger| {
             let sink = Sink { stores: scratch.clone(), stamp: step.stamp(), limits };
-            Sorter { source: source.clone(), step, sink, ledger, rotations: rotations.clone() }
+            Sorter {
+                source: source.clone(),
+                step,
+                sink,
+                ledger,
+                rotations: rotations.clone(),
+                freezes: freezes.clone(),
+            }
         };
 
         let mut next = Some(source.leg_after(base.as_ref().map(|it| &it.frontier)));

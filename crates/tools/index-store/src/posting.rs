@@ -83,7 +83,7 @@ impl Posting {
                         is_exchange: false,
                         key: payment
                             .key()
-                            .filter(|_| keyed == Some(account))
+                            .filter(|_| keyed == Some(account) && payment.kind() != PaymentKind::Seize)
                             .map(|it| (it.to_bytes(), Terms::of(&payment))),
                     },
                 },
@@ -114,7 +114,7 @@ impl Posting {
     }
 
     pub fn kind(&self) -> PaymentKind {
-        [PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][usize::from(self.class.kind)]
+        PaymentKind::ALL[usize::from(self.class.kind)]
     }
 
     /// Whether the payment also spends coins that the owner has in another asset.
@@ -122,7 +122,7 @@ impl Posting {
         self.class.more.is_exchange
     }
 
-    /// A payment's key belongs to the owner of its first input.
+    /// A payment's key belongs to the owner of its first input, who has signed it. So a seizure's is nobody's.
     pub(crate) fn key(&self) -> Option<([u8; 16], Terms)> {
         self.class.more.key
     }

@@ -85,6 +85,7 @@ async fn plan_without_witnesses(
         issuer,
         until: None,
         does_without_rotation: false,
+        does_without_orders: false,
         max_lifetime: Duration::ZERO,
         clock: Timestamp(time),
     };

@@ -45,6 +45,7 @@ impl Plan {
             losses: self.losses(old),
             drill: self.drill_ledger(),
             rotations: self.rotations.clone(),
+            orders: self.orders.clone(),
         });
         (genesis.epoch, genesis.seal_period_s) = (self.epoch + 1, old.period_seconds());
     }
@@ -86,6 +87,7 @@ impl<'a> Founding<'a> {
         let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
         let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
             || plan.went_back != old.went_back
+            || plan.orders.orders < old.source.last_order().await?
             || plan.rotations != old.source.rotations(plan.ledger.issuer).await?;
         let is_plan_stale = has_changed && !plan.is_drill();
         let root = |range: IdRange| {
@@ -111,6 +113,7 @@ impl<'a> Founding<'a> {
             cover: Vec::new(),
             cover_signature: None,
             rotations: plan.rotations.clone(),
+            orders: plan.orders.clone(),
             drill: plan.drill_ledger(),
             shards,
             old_ends: plan.archived_ends.clone(),

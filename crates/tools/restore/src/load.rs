@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tollgate_archive::{Accepted, Opening, OpeningShard, Store, StreamCursor, compute};
 use tollgate_directory::Genesis;
 use tollgate_export::{Limits, Source, Unspent};
-use tollgate_ledger::{LedgerTuning, OpeningState, OpeningTotals, Shard, Tenure};
+use tollgate_ledger::{FrozenOwners, LedgerTuning, OpeningState, OpeningTotals, Shard, Tenure};
 use tollgate_multiraft::FoundingGroup;
 use tollgate_multiraft::disk::{Author, Disk, DiskJob, HistoryRecord};
 use tollgate_payment::Expiry;
@@ -48,16 +48,19 @@ pub async fn load(
     let opening = source.epoch().opening.clone().context("no restore has begun the archive's epoch")?;
     let has_our_shards =
         source.epoch().roots.iter().map(|it| it.range).eq(genesis.shards.iter().map(|it| it.range));
-    let has_our_past = genesis
-        .restored
-        .as_ref()
-        .is_some_and(|it| (&it.losses, &it.rotations) == (&opening.losses, &opening.rotations));
+    let has_our_past = genesis.restored.as_ref().is_some_and(|it| {
+        (&it.losses, &it.rotations, &it.orders) == (&opening.losses, &opening.rotations, &opening.orders)
+    });
     ensure!(
         source.ledger() == genesis.ledger.id && has_our_shards && has_our_past,
         "the archive is not the one that this cluster was restored in"
     );
     let unspent = Unspent::at(&source, opening.time, scratch, limits).await?;
+    let orders = source.orders(opening.orders.orders).await?;
+    orders.check_whole()?;
+    ensure!(orders.tally() == opening.orders, "the archive's orders are not those of the plan");
     let loader = Arc::new(Loader {
+        frozen: FrozenOwners::from(&orders.frozen()),
         genesis: genesis.clone(),
         node,
         storage: storage.clone(),
@@ -81,6 +84,7 @@ struct Loader {
     source: Source,
     opening: Opening,
     unspent: Unspent,
+    frozen: FrozenOwners,
 }
 
 impl Loader {
@@ -124,6 +128,7 @@ impl Loader {
         let tenures = opening.rotations.iter().map(|it| Tenure::of(&self.genesis.ledger, it)).collect();
         let totals = OpeningTotals { archived, time: Timestamp(opening.time), horizon, supply, tenures };
         let mut state = OpeningState::new(totals, self.genesis.tag_key, history, Author(rand::random()));
+        state.set_frozen(opening.orders.orders, self.frozen.clone());
 
         let mut coins = self.unspent.range(range);
         while let Some(batch) = coins.next().await? {

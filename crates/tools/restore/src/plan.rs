@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_archive::{Hole, StreamCursor, names};
 use tollgate_export::{LastIssuer, StreamEnd, show_time};
-use tollgate_payment::{Asset, Expiry, Input, Ledger, PaymentId, PublicKey, Rotation};
+use tollgate_payment::{
+    ArchivedCounts, Asset, Expiry, Input, Ledger, OrderTally, PaymentId, PublicKey, Rotation,
+};
 use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
 use crate::closure::Survivor;
@@ -31,6 +33,8 @@ pub struct Choice {
     pub until: Option<u64>,
     /// Go on although a payment or a witness shows that a rotation is lost.
     pub does_without_rotation: bool,
+    /// Go on although an order that freezes or thaws is lost.
+    pub does_without_orders: bool,
     /// The old cluster's setting, and this machine's clock. They stand in for the marks, unless it is retired.
     pub max_lifetime: Duration,
     pub clock: Timestamp,
@@ -79,6 +83,9 @@ pub struct Plan {
     /// All are kept, even those after the cut, so that going back in time revives no stolen key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) rotations: Vec<Rotation>,
+    /// So are all the orders that freeze and thaw.
+    #[serde(default, skip_serializing_if = "OrderTally::is_empty")]
+    pub(crate) orders: OrderTally,
     /// The position at which each archived stream ends.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) archived_ends: BTreeMap<u32, u64>,
@@ -137,9 +144,18 @@ impl Plan {
         let times =
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
-        let witnessed = testimony.last_rotation().max(old.last_witnessed_rotation().await?);
+        let witnessed =
+            ArchivedCounts::from(testimony.last_rotation().max(old.last_witnessed_rotation().await?));
         let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
+        let orders = old.source.orders(old.source.last_order().await?.max(witnessed.orders)).await?;
+        if let Some((number, file)) = orders.missing.first().filter(|_| !choice.does_without_orders) {
+            bail!(
+                "order {number}, which froze or thawed owners, is lost: no store has {file}. Put that file back from a copy \
+                 of the archive. Otherwise give --without-lost-orders, and have the freeze authority give such orders again"
+            );
+        }
+        let times = times.chain(orders.records.iter().filter_map(|it| Some(it.span?.until_us)));
         let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
 
         let totals = old.unspent(cut, scratch).await?.totals();
@@ -164,12 +180,14 @@ impl Plan {
             dropped: BTreeSet::new(),
             undone: Vec::new(),
             rotations,
+            orders: orders.tally(),
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
             went_back: old.went_back,
         };
         if !choice.does_without_rotation {
-            plan.check_rotations(witnessed, totals.last_issuer, &survivors)?;
+            plan.check_rotations(witnessed.rotations, totals.last_issuer, &survivors)?;
+            old.source.check_orders(&orders, &plan.rotations)?;
         }
         let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
             Stream { missing: Some(0), .. } => u64::MAX,

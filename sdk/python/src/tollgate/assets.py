@@ -16,6 +16,10 @@ class Asset:
     """Only for display. Amounts are whole minor units."""
     issuer: str
     redeemer: str
+    authority: str | None = None
+    """Who freezes and thaws its owners, if anybody can."""
+    may_seize: bool = False
+    """Whether that authority may spend a frozen owner's coins."""
 
 
 class _Money(Protocol):

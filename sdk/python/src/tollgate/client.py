@@ -118,7 +118,14 @@ class Client:
                 case {"id": str(ledger_id), "issuer": str(issuer)}:
                     current = reply.get("current_issuer")
                     assets = (
-                        Asset(it["code"], it["decimals"], it["issuer"], it["redeemer"])
+                        Asset(
+                            it["code"],
+                            it["decimals"],
+                            it["issuer"],
+                            it["redeemer"],
+                            it.get("authority"),
+                            it.get("may_seize", False),
+                        )
                         for it in reply.get("assets", ())
                     )
                     return Ledger(ledger_id, issuer, None if current == issuer else current, tuple(assets))

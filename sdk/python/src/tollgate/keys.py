@@ -35,6 +35,13 @@ class Ledger:
             raise ValueError(f"the ledger had no asset {asset} when it was asked")
         return self.current_issuer or self.issuer
 
+    def seizer(self, asset: str) -> str:
+        """Who signs this asset's seizures."""
+        for listed in self.assets:
+            if listed.code == asset and listed.authority and listed.may_seize:
+                return listed.authority
+        raise ValueError("the ledger had no such asset that allows seizure when it was asked")
+
     def signed_message(self, digest: bytes) -> bytes:
         namespace = _DOMAIN + bytes.fromhex(self.id)
         return bytes([len(namespace)]) + namespace + digest

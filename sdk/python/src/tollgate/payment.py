@@ -6,7 +6,7 @@ import secrets
 import struct
 import time
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from typing import Self
 
@@ -36,6 +36,7 @@ class Kind(IntEnum):
     TRANSFER = 0
     MINT = 1
     REDEEM = 2
+    SEIZE = 3
 
 
 class Placement(IntEnum):
@@ -168,6 +169,19 @@ class Payment:
             Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), nonce, reference, expiry=expiry
         )
 
+    @classmethod
+    def seize(
+        cls,
+        inputs: Iterable[Coin],
+        outputs: Iterable[Output],
+        reference: bytes = b"",
+        *,
+        expiry: int | None = None,
+        nonce: int | None = None,
+    ) -> Self:
+        """Moves frozen owners' coins of one asset. Only that asset's freeze authority signs."""
+        return replace(cls.transfer(inputs, outputs, reference, expiry=expiry, nonce=nonce), kind=Kind.SEIZE)
+
     @staticmethod
     def decode(body: bytes) -> "Payment":
         """Reads a `body`, as a signer on another machine does. Whatever follows it is ignored."""
@@ -191,7 +205,7 @@ class Payment:
         """The canonical encoding."""
         sizes = len(self.reference), len(self.inputs), len(self.outputs)
         assets = [it.asset for side in (self.inputs, self.outputs) for it in side]
-        version = 2 if self.key or any(assets) else 1
+        version = 2 if self.key or any(assets) or self.kind == Kind.SEIZE else 1
         parts = [_HEADER.pack(version, self.kind, self.placement, *sizes, self.nonce, self.expiry)]
         for coin in self.inputs:
             parent, owner = bytes.fromhex(coin.id.payment), bytes.fromhex(coin.owner)
@@ -227,7 +241,12 @@ class Payment:
         return sums(output for output in self.outputs if output.owner == payee)[asset]
 
     def signers(self, ledger: Ledger) -> list[str]:
-        """Who must sign, in order: each distinct owner as it first appears, then the asset's issuer or redeemer."""
+        """Who must sign, in order: each distinct owner as it first appears, then the asset's issuer or redeemer.
+
+        Only the freeze authority signs a seizure.
+        """
+        if self.kind == Kind.SEIZE:
+            return [ledger.seizer(self.inputs[0].asset)]
         owners = list(dict.fromkeys(coin.owner for coin in self.inputs))
         if self.kind == Kind.TRANSFER:
             return owners
@@ -281,7 +300,7 @@ class Payment:
         if self.kind != Kind.REDEEM and not self.outputs:
             raise InvalidPayment("no_outputs", "there are no outputs")
         if self.kind != Kind.TRANSFER and len({*sums(self.inputs), *sums(self.outputs)}) > 1:
-            raise InvalidPayment("mixed_assets", "a mint or a redemption has one asset")
+            raise InvalidPayment("mixed_assets", "a mint, a redemption or a seizure has one asset")
         first_positions: dict[CoinId, int] = {}
         for position, coin in enumerate(self.inputs):
             if first_positions.setdefault(coin.id, position) != position:
@@ -296,7 +315,7 @@ class Payment:
             raise InvalidPayment("overflow", f"the amounts add up to more than {MAX_AMOUNT}")
         for asset in {*spent, *created} if self.kind != Kind.MINT else ():
             taken, given = spent[asset], created[asset]
-            if taken != given if self.kind == Kind.TRANSFER else taken <= given:
+            if taken <= given if self.kind == Kind.REDEEM else taken != given:
                 why = f"the inputs add up to {show(taken, asset)} and the outputs to {show(given, asset)}"
                 raise InvalidPayment("unbalanced", why)
 
@@ -310,13 +329,13 @@ class SignedPayment:
     """If it has proofs, these are only pieces of their encoding."""
 
     def __post_init__(self) -> None:
+        firsts: dict[str, int] = {}
+        for position, coin in enumerate(self.payment.inputs if self.payment.kind != Kind.SEIZE else ()):
+            firsts.setdefault(coin.owner, position)
+        needs_issuer = self.payment.kind != Kind.TRANSFER
         if self.signatures and self.signatures[0].startswith(_proofs.MARKER):
-            firsts: dict[str, int] = {}
-            for position, coin in enumerate(self.payment.inputs):
-                firsts.setdefault(coin.owner, position)
-            needs_issuer = self.payment.kind != Kind.TRANSFER
             return _proofs.check(b"".join(self.signatures), firsts, needs_issuer, self.payment.expiry)
-        expected = len({coin.owner for coin in self.payment.inputs}) + (self.payment.kind != Kind.TRANSFER)
+        expected = len(firsts) + needs_issuer
         if [len(signature) for signature in self.signatures] != [_SIGNATURE_BYTES] * expected:
             raise InvalidPayment("signature_count", f"exactly {expected} signatures must follow the payment")
 
@@ -374,7 +393,7 @@ def _decode_body(data: bytes) -> Payment:
     version, kind, placement, reference_bytes, input_count, output_count, nonce, expiry = header
     if version not in (1, 2):
         raise InvalidPayment("unsupported_version", f"encoding version {version} is not supported")
-    if kind > max(Kind) or placement > max(Placement):
+    if kind > (Kind.SEIZE if version == 2 else Kind.REDEEM) or placement > max(Placement):
         raise InvalidPayment("malformed", "the kind or the placement is unknown")
     _check_sizes(reference_bytes, input_count, output_count)
 
@@ -384,6 +403,8 @@ def _decode_body(data: bytes) -> Payment:
     end = key_at + (_KEY_BYTES + count * _ASSET_BYTES) * (version == 2)
     if len(data) < end:
         raise InvalidPayment("malformed", "the payment is cut short")
+    if version == 2 and kind != Kind.SEIZE and not any(data[key_at:end]):
+        raise InvalidPayment("malformed", "the payment needs no version 2")
     key, assets = _decode_extension(data[key_at:end]) if version == 2 else (None, [""] * count)
     inputs = _INPUT.iter_unpack(data[_HEADER.size : outputs_at])
     outputs = _OUTPUT.iter_unpack(data[outputs_at:reference_at])
@@ -409,6 +430,6 @@ def _decode_extension(data: bytes) -> tuple[bytes | None, list[str]]:
     """What version 2 adds: the key, and the asset of each input and output."""
     key, starts = data[:_KEY_BYTES], range(_KEY_BYTES, len(data), _ASSET_BYTES)
     assets = [data[start : start + _ASSET_BYTES].rstrip(b"\0").decode("latin-1") for start in starts]
-    if not any(data) or not all(map(is_asset, assets)):
-        raise InvalidPayment("malformed", "an asset is malformed, or the payment needs no version 2")
+    if not all(map(is_asset, assets)):
+        raise InvalidPayment("malformed", "an asset is malformed")
     return key if any(key) else None, assets

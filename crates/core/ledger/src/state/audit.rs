@@ -18,7 +18,7 @@ pub struct ShardAudit {
     pub unspent: u128,
     /// Only its sum over all shards means anything.
     pub supply: Supply,
-    /// A digest of the unspent coins and the IDs of the accepted payments.
+    /// A digest of the unspent coins, the IDs of the accepted payments, and the frozen owners.
     pub digest: u64,
 }
 
@@ -60,7 +60,10 @@ impl<H> ShardState<H> {
             claims: self.claims.len() as u64,
             unspent: table.amount,
             supply: self.supply.clone(),
-            digest: table.digest.wrapping_add(self.totals.accepted_digest),
+            digest: table
+                .digest
+                .wrapping_add(self.totals.accepted_digest)
+                .wrapping_add(self.freezes.as_ref().map_or(0, |it| it.digest())),
         }
     }
 }

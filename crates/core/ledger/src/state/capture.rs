@@ -4,8 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, Asset, CoinId, Issued, PaymentId, Supply};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::ClientId;
 
+use super::freezes::FreezesPiece;
 use super::reservations::Reservation;
 use super::{ShardState, Totals};
 use crate::{Tenure, Ticket, spool::SpoolPiece, step::ClaimStep};
@@ -28,6 +30,8 @@ enum StateChunk {
     Makers(Vec<(CoinTag, ClientId)>),
     /// Since format 27. The tenures and the supply of the registered assets.
     Assets(Vec<Tenure>, Supply),
+    /// Since format 27.
+    Freezes(FreezesPiece),
 }
 
 impl StateChunk {
@@ -37,7 +41,7 @@ impl StateChunk {
 }
 
 impl<H: History> ShardState<H> {
-    /// Everything but the coins is small, and is copied at once.
+    /// Everything but the coins and the frozen owners is small, and is copied at once.
     pub fn begin_capture(&mut self) {
         let tickets = |(tag, claim): (CoinTag, &super::Claim)| {
             Vec::from_iter(
@@ -62,17 +66,23 @@ impl<H: History> ShardState<H> {
         let assets =
             (!tenures.is_empty() || !supply.is_empty()).then_some(StateChunk::Assets(tenures, supply));
         let totals = StateChunk::Totals(self.totals, self.supply.get(Asset::FOUNDING));
-        self.captured = rows.chain(assets).chain([totals]).map(|it| it.encode()).collect();
+        let freezes =
+            self.freezes.iter_mut().flat_map(|it| it.begin_capture().rev()).map(StateChunk::Freezes);
+        self.captured = rows.chain(freezes).chain(assets).chain([totals]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
     }
 
     pub fn capture_piece(&mut self, max_bytes: usize) -> Option<Vec<u8>> {
-        self.captured.pop().or_else(|| Some(StateChunk::Coins(self.coins.capture(max_bytes)?).encode()))
+        self.captured.pop().or_else(|| {
+            let frozen = self.freezes.as_mut().and_then(|it| it.capture_piece()).map(StateChunk::Freezes);
+            frozen.or_else(|| self.coins.capture(max_bytes).map(StateChunk::Coins)).map(|it| it.encode())
+        })
     }
 
     pub fn abandon_capture(&mut self) {
         self.captured.clear();
+        self.freezes.iter_mut().for_each(|it| it.abandon_capture());
         self.coins.abandon_capture();
     }
 
@@ -86,6 +96,8 @@ impl<H: History> ShardState<H> {
                 self.tenures.extend(tenures.into_iter().map(|it| (it.asset, it)));
                 self.supply += supply;
             }
+            StateChunk::Freezes(_) if planted(Bug::CheckpointForgetsFreezes) => {}
+            StateChunk::Freezes(piece) => self.freezes.get_or_insert_default().restore(piece),
             StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, payment, ticket)| {
                 self.claims.add(&ClaimStep { payment, ticket, coin, tag, amount });
             }),
@@ -104,6 +116,6 @@ impl<H: History> ShardState<H> {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.coin_count() * STORED_COIN_BYTES as u64
+        self.coin_count() * STORED_COIN_BYTES as u64 + self.freezes.as_ref().map_or(0, |it| it.stored_bytes())
     }
 }

@@ -6,8 +6,8 @@ use tollgate_multiraft::disk::{Author, History, HistoryRecord};
 use tollgate_payment::{Expiry, Input, PaymentId, Supply};
 use tollgate_topology::Timestamp;
 
-use super::{ShardState, Totals};
-use crate::{Spool, Tenure};
+use super::{Freezes, ShardState, Totals};
+use crate::{FrozenOwners, Spool, Tenure};
 
 /// All of that state but its coins and its accepted IDs.
 pub struct OpeningTotals {
@@ -33,6 +33,11 @@ impl<H: History> OpeningState<H> {
             ShardState { totals, supply, author, spool, ..ShardState::new(archived.range, tag_key, history) };
         tenures.into_iter().for_each(|tenure| _ = state.set_tenure(tenure));
         Self(state)
+    }
+
+    /// Takes what the ledger's orders leave frozen, up to the one with this number.
+    pub fn set_frozen(&mut self, orders: u32, frozen: FrozenOwners) {
+        self.0.freezes = (orders > 0).then(|| Box::new(Freezes::opening(orders, frozen)));
     }
 
     pub fn add_coins(&mut self, coins: &[Input]) {

@@ -143,7 +143,8 @@ fn a_rotation_reaches_followers_checkpoints_and_new_shards() {
 /// Key 1 mints euros, and key 2 redeems them.
 fn euro_tenure(number: u32, since: Option<Timestamp>) -> Op {
     let [issuer, redeemer] = [1, 2].map(|who| Some(key(who).public()));
-    let tenure = Box::new(Tenure { number, asset: "EUR".parse().unwrap(), issuer, redeemer, since });
+    let tenure =
+        Box::new(Tenure { number, asset: "EUR".parse().unwrap(), issuer, redeemer, seizer: None, since });
     Op::Write(Write::SetTenure { at: 0, tenure })
 }
 

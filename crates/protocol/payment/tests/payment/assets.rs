@@ -81,7 +81,7 @@ fn the_present_issuer_registers_an_asset_and_then_only_its_recovery_owner_change
 
 #[test]
 fn a_charter_is_checked() {
-    use InvalidRotation::{Decimals, Freezer, Number, WeakKey};
+    use InvalidRotation::{Authority, Decimals, Number, WeakKey};
     let earlier = [signed_by(ISSUER, appointment(1, "EUR", 2))];
     let fault = |appointment: Appointment| appointment.signer(&ledger(), &earlier).err();
     let with = |change: fn(&mut Charter)| {
@@ -98,16 +98,41 @@ fn a_charter_is_checked() {
         [Some(Decimals); 3]
     );
     assert_eq!(with(|it| it.redeemer = PublicKey([0; 32])), Some(WeakKey));
+    assert_eq!(with(|it| it.authority = Some(PublicKey([0; 32]))), Some(WeakKey));
     assert_eq!(
-        [with(|it| it.freezer = Some(it.redeemer)), with(|it| it.may_seize = true)],
-        [Some(Freezer); 2]
+        [with(|it| it.authority = Some(it.redeemer)), with(|it| it.may_seize = true)],
+        [None, Some(Authority)]
+    );
+}
+
+#[test]
+fn an_asset_keeps_the_powers_that_it_began_with() {
+    let all = [(None, false), (Some(4), false), (Some(5), false), (Some(4), true)];
+    let with = |number, code, (authority, may_seize): (Option<u8>, bool)| {
+        let mut appointment = appointment(number, code, 0);
+        let charter = appointment.charter.as_mut().unwrap();
+        (charter.authority, charter.may_seize) = (authority.map(|who| key(who).public()), may_seize);
+        appointment
+    };
+    for (first, next) in all.into_iter().flat_map(|first| all.map(|next| (first, next))) {
+        let is_same = (first.0.is_some(), first.1) == (next.0.is_some(), next.1);
+        let fault = with(2, "EUR", next).signer(&ledger(), &[signed_by(ISSUER, with(1, "EUR", first))]).err();
+        assert_eq!(fault, (!is_same).then_some(InvalidRotation::Authority));
+    }
+    // The founding asset began with the ledger.
+    let check = |since_us| {
+        Rotation { since_us, ..signed_by(ISSUER, with(1, "", all[3])) }.check(&ledger(), &[]).err()
+    };
+    assert_eq!(
+        [Some(0), Some(1), None].map(check),
+        [None, Some(InvalidRotation::Authority), Some(InvalidRotation::Authority)]
     );
 }
 
 #[test]
 fn every_byte_of_a_stored_appointment_is_signed() {
     let mut whole = appointment(1, "EUR", 2);
-    whole.charter.as_mut().unwrap().freezer = Some(key(4).public());
+    whole.charter.as_mut().unwrap().authority = Some(key(4).public());
     let bytes = borsh::to_vec(&whole).unwrap();
     assert_eq!(borsh::from_slice::<Appointment>(&bytes).unwrap(), whole);
     for at in 0..bytes.len() {

@@ -36,6 +36,7 @@ fn obeys_the_rules(draft: &Draft) -> bool {
     let fits_its_kind = match draft.kind {
         PaymentKind::Transfer => !sums.is_empty() && sums.iter().all(|(inputs, outputs)| inputs == outputs),
         PaymentKind::Mint => matches!(sums[..], [(0, _)]) && draft.placement == Placement::Scatter,
+        PaymentKind::Seize => matches!(sums[..], [(inputs, outputs)] if inputs == outputs),
         PaymentKind::Redeem => matches!(sums[..], [(inputs, outputs)] if inputs > outputs),
     };
     fits_its_kind
@@ -53,7 +54,7 @@ fn any_draft() -> impl Strategy<Value = Draft> {
         .prop_map(|(owner, amount, code)| Output::new(PublicKey([owner; 32]), amount).of(asset(code)));
     let input = (0..3u8, 0..3u16, output.clone())
         .prop_map(|(parent, index, output)| output.at(PaymentId([parent; 32]).coin(index)));
-    let kind = prop::sample::select(&[PaymentKind::Transfer, PaymentKind::Mint, PaymentKind::Redeem][..]);
+    let kind = prop::sample::select(&PaymentKind::ALL[..]);
     let placement = prop::sample::select(&[Placement::Scatter, Placement::Follow][..]);
     (kind, placement, any::<u64>(), vec(input, 0..4), vec(output, 0..4), vec(any::<u8>(), 0..70)).prop_map(
         |(kind, placement, nonce, inputs, outputs, reference)| Draft {

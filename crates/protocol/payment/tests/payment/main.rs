@@ -3,6 +3,7 @@
 mod addresses;
 mod assets;
 mod decoding;
+mod freezes;
 mod policies;
 mod requests;
 mod rules;
@@ -54,6 +55,13 @@ fn exchange() -> Draft {
     let outputs =
         vec![output(BOB, 70).of(asset("EUR")), output(ALICE, 30).of(asset("EUR")), output(ALICE, 80)];
     Draft::repeatable_transfer(inputs, outputs).expiring(EXPIRY)
+}
+
+/// Alice loses 70 of her 100 to Bob, and Bob's own coin goes back to him.
+fn seizure() -> Draft {
+    let (inputs, outputs) =
+        (vec![input(0, ALICE, 100), input(1, BOB, 5)], vec![output(BOB, 75), output(ALICE, 30)]);
+    Draft { nonce: 0, ..Draft::seize(inputs, outputs) }.expiring(EXPIRY)
 }
 
 fn keyed_transfer() -> Draft {

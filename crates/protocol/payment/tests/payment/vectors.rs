@@ -183,6 +183,59 @@ fn invalid_submissions_v2() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)>
     ]
 }
 
+/// The ledger's founding issuer is the freeze authority here.
+fn valid_seizures() -> Vec<(&'static str, Draft)> {
+    let euros =
+        Draft::seize(vec![input(0, ALICE, 100).of(asset("EUR"))], vec![output(BOB, 100).of(asset("EUR"))]);
+    vec![
+        ("a seizure from two owners, in the founding asset and yet of version 2", seizure()),
+        ("a seizure of euros", Draft { nonce: 1, reference: b"case 42".into(), ..euros }.expiring(EXPIRY)),
+    ]
+}
+
+fn invalid_seizures() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
+    let (good, payment) = (sign(&seizure()).bytes().to_vec(), seizure().seal().unwrap());
+    let with = |at: usize, byte: u8| [&good[..at], &[byte], &good[at + 1..]].concat();
+    let unsigned = |draft: Draft| draft.encode().unwrap();
+    let by = |who: u8| key(who).sign(&ledger().id, &payment.digest());
+    vec![
+        ("a seizure of version 1", with(0, 1), Reason::Malformed, None),
+        ("kind 4", with(1, 4), Reason::Malformed, None),
+        ("a seizure of nothing", unsigned(Draft { inputs: vec![], ..seizure() }), Reason::NoInputs, None),
+        ("a seizure for nobody", unsigned(Draft { outputs: vec![], ..seizure() }), Reason::NoOutputs, None),
+        (
+            "a seizure of two assets",
+            unsigned(Draft { kind: seizure().kind, ..exchange() }),
+            Reason::MixedAssets,
+            None,
+        ),
+        (
+            "a seizure that makes money",
+            unsigned(Draft { outputs: vec![output(BOB, 106)], ..seizure() }),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "a seizure that destroys money",
+            unsigned(Draft { outputs: vec![output(BOB, 104)], ..seizure() }),
+            Reason::Unbalanced,
+            None,
+        ),
+        (
+            "a seizure that its owners sign too",
+            [payment.body(), &by(ALICE), &by(BOB), &by(ISSUER)].concat(),
+            Reason::SignatureCount,
+            None,
+        ),
+        (
+            "a seizure that the authority did not sign",
+            [payment.body(), &by(ALICE)].concat(),
+            Reason::BadSignature,
+            None,
+        ),
+    ]
+}
+
 fn valid_vector((name, draft): (&str, Draft)) -> Value {
     let signed = sign(&draft);
     assert_eq!(verify(std::slice::from_ref(&signed)), [Ok(())], "{name}");
@@ -275,6 +328,9 @@ fn the_published_vectors_are_right() {
         "invalid_requests_v2": requests::invalid_vectors_v2(),
         "valid_v2": Vec::from_iter(valid_drafts_v2().into_iter().map(valid_vector)),
         "invalid_v2": Vec::from_iter(invalid_submissions_v2().into_iter().map(invalid_vector)),
+        "seizures": Vec::from_iter(valid_seizures().into_iter().map(valid_vector)),
+        "invalid_seizures": Vec::from_iter(invalid_seizures().into_iter().map(invalid_vector)),
+        "orders": freezes::order_vectors(),
         "valid": Vec::from_iter(valid_drafts().into_iter().map(valid_vector)),
         "invalid": Vec::from_iter(invalid_submissions().into_iter().map(invalid_vector)),
     });

@@ -52,15 +52,25 @@ struct AssetReply {
     /// Who signs its redemptions now.
     #[schema(value_type = text::Id32)]
     redeemer: PublicKey,
+    /// Who freezes and thaws its owners now. It is absent if nobody ever can.
+    #[schema(value_type = Option<text::Id32>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    authority: Option<PublicKey>,
+    /// Present if that authority may spend a frozen owner's coins.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    may_seize: bool,
 }
 
 impl LedgerReply {
     pub fn new(Ledger { id, issuer }: Ledger, assets: Vec<AssetInfo>, max_version: u8) -> Self {
-        let reply = |AssetInfo { asset, decimals, issuer, redeemer }| AssetReply {
+        let reply = |AssetInfo { asset, decimals, issuer, redeemer, authority, may_seize }| AssetReply {
             code: asset,
             decimals,
             issuer,
             redeemer,
+            authority,
+            may_seize,
         };
         Self {
             id,

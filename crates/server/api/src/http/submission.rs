@@ -30,7 +30,7 @@ pub enum Submission {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fields {
-    #[schema(value_type = String, pattern = "^(transfer|mint|redeem)$", example = "transfer")]
+    #[schema(value_type = String, pattern = "^(transfer|mint|redeem|seize)$", example = "transfer")]
     #[serde(deserialize_with = "from_name")]
     kind: PaymentKind,
     #[schema(value_type = String, pattern = "^(scatter|follow)$", example = "follow")]

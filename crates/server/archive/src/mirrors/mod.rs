@@ -356,6 +356,12 @@ impl Mirrors {
         self.on_first(ask, |_| true).await
     }
 
+    /// The order with this number, in whichever epoch it was made.
+    pub async fn order(&self, number: u32) -> Result<Option<tollgate_payment::OrderRecord>> {
+        let epoch_in = |store: &Archive| tollgate_archive_rules::Epoch::of_order(number, store.lineage());
+        self.on_first(|store| store.order(epoch_in(store), number), Option::is_some).await
+    }
+
     /// See [`Archive::idle_mark_in`].
     pub async fn idle_mark_in(&self, epoch: u32, shard: u32) -> Result<Option<IdleMark>> {
         self.on_first(|store| store.idle_mark_in(epoch, shard), Option::is_some).await

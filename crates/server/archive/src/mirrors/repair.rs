@@ -63,6 +63,7 @@ pub struct Verified {
 pub(crate) enum Content {
     Epoch(Box<Epoch>),
     Rotation(tollgate_payment::Rotation),
+    Order(tollgate_payment::OrderRecord),
     /// An origin, or the end of a segment, whose hash stands for all its records.
     Cursor(StreamCursor),
     Ids(Vec<AcceptedId>),
@@ -275,6 +276,8 @@ pub(crate) async fn checked_file(
     compute(move || {
         let content = if names::parse_rotation(&name).is_some() {
             Content::Rotation(decode_json(&name, Some(ledger), &file)?)
+        } else if names::parse_order(&name).is_some() {
+            Content::Order(decode_json(&name, Some(ledger), &file)?)
         } else if name.ends_with(".json") {
             Content::Epoch(decode_json(&name, Some(ledger), &file)?)
         } else if !name.ends_with(".parquet") {

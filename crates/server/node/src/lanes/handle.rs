@@ -10,11 +10,11 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace,
-    ReplicaStats, SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
+    ArchiveAnswer, HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, Read,
+    RecordPlace, ReplicaStats, SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
-use tollgate_payment::{Payment, PaymentId};
+use tollgate_payment::{Asset, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, OwnSlowness, Route};
 use tollgate_witness_rules::{LastResort, MarkReply};
 
@@ -182,6 +182,13 @@ impl AdminLanes for Lanes {
         Box::pin(
             async move { self.call(0, |reply| LaneInput::Inspect(node, group, reply)).await.ok().flatten() },
         )
+    }
+
+    fn is_frozen(&self, owner: PublicKey, asset: Asset) -> BoxFuture<'_, Option<bool>> {
+        Box::pin(async move {
+            let reply = self.ask_shard(ClientId(0), Op::Read(Read::IsFrozen(owner, asset))).await?;
+            if let ShardReply::IsFrozen(is_frozen) = reply { Some(is_frozen) } else { None }
+        })
     }
 
     fn abandon(&self, node: NodeId, resort: LastResort) -> BoxFuture<'_, bool> {

@@ -49,7 +49,7 @@ async fn only_a_sound_nodes_word_of_a_rotation_counts() {
     let _witness = site.start().await;
     for (name, number) in [("removed", 9), ("sound", 2)] {
         let node = node_named(&site, name);
-        node.client.note_rotation(number);
+        node.client.note_archived(number.into());
         flush(&node).await;
     }
     let [mut node, _] = tell_of_the_removal(&site).await;

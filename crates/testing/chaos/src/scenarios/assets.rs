@@ -247,7 +247,7 @@ impl Market {
             match payment.kind() {
                 PaymentKind::Mint => payment.coins().for_each(|it| count(it, |it| &mut it.minted)),
                 PaymentKind::Redeem => payment.inputs().for_each(|it| count(it, |it| &mut it.redeemed)),
-                PaymentKind::Transfer => {}
+                PaymentKind::Transfer | PaymentKind::Seize => {}
             }
         }
         coins.iter().for_each(|it| count(*it, |it| &mut it.unspent));

@@ -37,7 +37,7 @@ const MINTS_AT_ONCE: usize = 16;
 const ONE_TRY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
-enum Fault {
+pub(super) enum Fault {
     None,
     Splits,
     DirectoryCutOff,

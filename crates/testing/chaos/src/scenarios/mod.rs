@@ -10,6 +10,7 @@ mod bad_days;
 mod clock_jump;
 mod corrupt_disk;
 mod feed;
+mod freeze;
 mod full_disk;
 mod heal;
 mod hot;
@@ -85,6 +86,7 @@ pub const ALL: &[Scenario] = &[
     upgrade::SCENARIO,
     issuer_rotation::SCENARIO,
     assets::SCENARIO,
+    freeze::SCENARIO,
     relays::SCENARIO,
     team_leaders::SCENARIO,
     zone_at_peak::SCENARIO,

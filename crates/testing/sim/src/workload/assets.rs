@@ -1,10 +1,11 @@
-//! Further episodes, for a ledger with several assets. Only `tollgate-sim --assets` draws them.
+//! Further episodes, for a ledger with several assets. Only `tollgate-sim --assets` and `--freezes` draw them.
 //!
 //! The ordinary episodes take coins at random, so most of their payments are then exchanges.
 
-use tollgate_payment::{Asset, ClientRequest, Draft, Input, TransferKey};
+use tollgate_payment::{Asset, ClientRequest, Draft, Input, PaymentKind, Placement, TransferKey};
 
 use super::{Episode, Planned, SimWorkload, now, submit};
+use crate::freezer::SEIZABLE;
 
 const EPISODES: &[Episode] =
     &[SimWorkload::mint, SimWorkload::pay_with_a_key, SimWorkload::pass_off, SimWorkload::mint_unregistered];
@@ -12,6 +13,11 @@ const EPISODES: &[Episode] =
 impl SimWorkload {
     pub fn turn_to_assets(&mut self) {
         self.menu.extend(EPISODES);
+    }
+
+    pub fn turn_to_freezes(&mut self) {
+        self.turn_to_assets();
+        self.menu.extend([Self::seize as Episode; 3]);
     }
 
     /// Every shard knows of it.
@@ -48,6 +54,24 @@ impl SimWorkload {
         self.rng.shuffle(&mut inputs);
         plan.push(submit(self.transfer(inputs)));
         Some(plan)
+    }
+
+    /// Whether or not the owners are frozen, and the asset allows it. They may be spending the same coins.
+    fn seize(&mut self) -> Option<Vec<Planned>> {
+        let mut inputs = self.take(3)?;
+        self.wallet.extend(&inputs);
+        let asset = inputs
+            .iter()
+            .map(|it| it.asset)
+            .find(|it| it.code() == SEIZABLE.as_bytes())
+            .unwrap_or(inputs[0].asset);
+        inputs.retain(|it| it.asset == asset);
+        inputs.dedup();
+        inputs.truncate(self.rng.number(1..=2));
+        let (outputs, placement) =
+            (self.outputs_for(&inputs, 2), self.rng.pick(&[Placement::Follow, Placement::Scatter]));
+        let transfer = Draft::repeatable_transfer(inputs, outputs);
+        Some(vec![submit(self.seal(Draft { kind: PaymentKind::Seize, placement, ..transfer }))])
     }
 
     fn mint_unregistered(&mut self) -> Option<Vec<Planned>> {

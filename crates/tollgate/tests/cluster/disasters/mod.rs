@@ -4,6 +4,7 @@ mod assets;
 mod before_moves;
 mod disks;
 mod following;
+mod freezes;
 mod given_up;
 mod going_back;
 mod issuers;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use serde_json::json;
-use tollgate_payment::{Address, PaymentRequest, show_reference};
+use tollgate_payment::{Address, PaymentKind, PaymentRequest, show_reference};
 
 use super::commands::WalletReport;
 use crate::index::{Entry, Index};
@@ -34,8 +34,9 @@ fn line(entry: &Entry) -> String {
     };
     let (balance, reference) = (entry.balance.map(String::from), show_reference(&entry.reference));
     let Entry { time, id, .. } = entry;
+    let seized = if entry.kind == PaymentKind::Seize { "(seizure) " } else { "" };
     let line = format!(
-        "{time}  {id}  {amount:>8}  balance {}  {reference}",
+        "{time}  {id}  {amount:>8}  balance {}  {seized}{reference}",
         entry.asset.show(balance.unwrap_or_default())
     );
     line.trim_end().into()

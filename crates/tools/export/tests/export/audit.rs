@@ -7,8 +7,8 @@ use tempfile::TempDir;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Lookup, Store};
 use tollgate_export::*;
 use tollgate_payment::{
-    Address, Appointment, Asset, Charter, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy,
-    Proposal, Rotation, SecretKey,
+    Address, Appointment, Asset, Charter, Draft, Expiry, FreezeAction, FreezeOrder, Input, Issuer, Ledger,
+    OrderRecord, OrderSpan, Output, PaymentId, Policy, Proposal, Rotation, SecretKey,
 };
 
 use crate::programs::run;
@@ -292,6 +292,55 @@ async fn a_mint_on_the_wrong_side_of_a_rotation_and_a_forged_rotation_are_found(
             found if is_after != is_by_new => assert_eq!(violation(found), Violation::NotIssuer(mint.id())),
             books => assert_eq!(books.unwrap().totals.payments, 41),
         }
+    }
+}
+
+/// One payment spends a coin of an owner that has been frozen and thawed, in an asset that the ledger's issuer may seize.
+#[tokio::test]
+async fn a_payment_on_the_wrong_side_of_an_order_and_a_forged_order_are_found() {
+    // The spans of the freeze and the thaw, from the payment's timestamp, and whether they allow a transfer and a seizure.
+    let cases: [(&[[i64; 2]], [bool; 2]); 7] = [
+        (&[], [true, false]),
+        (&[[0, 5]], [true, false]),
+        (&[[-1, 0]], [true, true]),
+        (&[[-2, -1]], [false, true]),
+        (&[[-9, -8], [0, 5]], [false, true]),
+        (&[[-9, -8], [-1, 0]], [true, true]),
+        (&[[-9, -8], [-2, -1]], [true, false]),
+    ];
+    for ((spans, allowed), is_seizure) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut model, coin) = sound_ledger().await;
+        let (authority, own) = (Issuer::from(&model.issuer), model.issuer.public());
+        let charter =
+            Charter { authority: Some(own), may_seize: true, ..Charter::new(Asset::FOUNDING, 0, own) };
+        let rotation = authority
+            .appoint(&LEDGER, Appointment { charter: Some(charter), ..Appointment::new(1, own, own) });
+        let signed =
+            model.sign(&if is_seizure { Draft::seize(vec![coin], vec![coin.output()]) } else { spend(coin) });
+        model.accept(signed.clone());
+        model.upload_all().await;
+        let archive = model.archives().await.remove(0);
+        archive.store_rotation(&Rotation { since_us: Some(0), ..rotation }).await.unwrap();
+        let store = async |number: u32, signer: &Issuer, span: [i64; 2]| {
+            let action = [FreezeAction::Thaw, FreezeAction::Freeze][number as usize % 2];
+            let owners = vec![coin.owner].try_into().unwrap();
+            let order =
+                FreezeOrder { asset: coin.asset, serial: number, action, reference: String::new(), owners };
+            let [from_us, until_us] = span.map(|it| model.now.strict_add_signed(it));
+            let (signed, span) = (signer.give(&LEDGER, order), Some(OrderSpan { from_us, until_us }));
+            archive.store_order(&OrderRecord { number, rotation: 1, signed, span }).await.unwrap();
+        };
+        for (number, span) in (1..).zip(spans) {
+            store(number, &authority, *span).await;
+        }
+        match audit(&model).await {
+            books if allowed[usize::from(is_seizure)] => assert_eq!(books.unwrap().totals.payments, 41),
+            found if is_seizure => assert_eq!(violation(found), Violation::NotFrozen(signed.id())),
+            found => assert_eq!(violation(found), Violation::Frozen(signed.id())),
+        }
+        let next = spans.len() as u32 + 1;
+        store(next, &Issuer::from(&model.owners[0]), [7, 8]).await;
+        assert_eq!(violation(audit(&model).await), Violation::ForgedOrder(next));
     }
 }
 

@@ -69,7 +69,7 @@ pub(crate) struct Payment {
     asset: Asset,
     #[schema(value_type = String)]
     id: PaymentId,
-    /// `transfer`, `mint` or `redeem`.
+    /// `transfer`, `mint`, `redeem`, or `seize` if the freeze authority has moved a frozen owner's coins.
     #[schema(value_type = String)]
     kind: PaymentKind,
     time: String,

@@ -31,7 +31,7 @@ final class VectorsTest {
 
   @Test
   void validPaymentsAreBuiltByteForByte() {
-    for (JsonNode v : Vectors.section("valid", "valid_v2")) {
+    for (JsonNode v : Vectors.section("valid", "valid_v2", "seizures")) {
       JsonNode f = v.get("fields");
       Draft draft =
           new Draft(
@@ -59,7 +59,7 @@ final class VectorsTest {
 
   @Test
   void invalidBodiesAreRejectedWithTheLedgersCode() {
-    for (JsonNode v : Vectors.section("invalid", "invalid_v2")) {
+    for (JsonNode v : Vectors.section("invalid", "invalid_v2", "invalid_seizures")) {
       String name = Json.text(v, "name");
       byte[] encoded = Vectors.bytes(v, "encoded");
       if (Set.of("bad_signature", "signature_count").contains(Json.text(v, "code"))) {
