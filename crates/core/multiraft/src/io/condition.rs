@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use tollgate_topology::{Now, OwnSlowness, Slowness};
 
+use crate::timeouts::SUCCESSORS_LONGEST_ROUND_TRIP;
+
 #[derive(Default)]
 pub(crate) struct NodeCondition {
     next_tick: Now,
     missed_ticks: usize,
     slowness: Option<OwnSlowness>,
+    witness_round_trip: Duration,
     is_stopping: bool,
     holds_proposals: bool,
 }
@@ -49,6 +52,17 @@ impl NodeCondition {
 
     pub fn stated_slowness(&self) -> Option<Slowness> {
         self.slowness.map(|it| it.stated)
+    }
+
+    pub fn set_witness_round_trip(&mut self, time: Duration) {
+        self.witness_round_trip = time;
+    }
+
+    /// What the other members are told. Witnesses that answer very slowly count, since a shard that was handed here would have no leader
+    /// for seconds. Below that, distance must not pass for slowness.
+    pub fn slowness_as_successor(&self) -> Option<Slowness> {
+        let trip = Some(self.witness_round_trip).filter(|&it| it > SUCCESSORS_LONGEST_ROUND_TRIP);
+        Some(self.stated_slowness()?.max(trip.unwrap_or_default().into()))
     }
 
     pub fn begin_to_stop(&mut self) {

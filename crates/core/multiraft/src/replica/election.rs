@@ -156,7 +156,11 @@ impl Election {
         rival: &Message,
         may_campaign: bool,
     ) {
-        let timeout = self.tuning.tick * self.tuning.election_ticks as u32;
+        // In a team it is enough that one follower has waited its time. The other may be patient only because it has itself stalled.
+        let timeout = match self.is_in_team {
+            true => BUSY_TEAM_LEADER_MISSED_AFTER - self.tuning.tick,
+            false => self.tuning.tick * self.tuning.election_ticks as u32,
+        };
         let is_silent = |leader: ReplicaId| !self.silences.has_heard(leader.node, now, timeout);
         if !raft.leader().is_some_and(is_silent) || rival.term <= raft.term() {
             return;

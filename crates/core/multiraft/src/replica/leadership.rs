@@ -16,11 +16,17 @@ pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
 pub(super) struct Heard {
     serving_since: Now,
     last: BTreeMap<ReplicaId, Now>,
+    /// The commit index at the tick before last, and at the last.
+    commits: [u64; 2],
 }
 
 impl Heard {
     pub fn new(serving_since: Now) -> Self {
-        Self { serving_since, last: BTreeMap::new() }
+        Self { serving_since, last: BTreeMap::new(), commits: [0; 2] }
+    }
+
+    pub fn tick(&mut self, commit_index: u64) {
+        self.commits = [self.commits[1], commit_index];
     }
 
     pub fn note(&mut self, member: ReplicaId, now: Now) {
@@ -62,6 +68,12 @@ impl<D: Disk> Leadership<'_, D> {
         self.is_alive(member)
             && matched >= self.membership.made_by.index.max(1)
             && matched + CAUGHT_UP_ENTRIES >= self.raft.commit_index()
+    }
+
+    /// Whether a handover to this member would be short. The shard pauses until its successor has the whole log, so that one must be
+    /// answering, and have all that was committed a tick ago.
+    pub fn can_soon_succeed(&self, member: ReplicaId) -> bool {
+        self.is_answering(member) && self.is_caught_up(member) && self.raft.matched(member) >= self.heard.commits[0]
     }
 
     pub fn followers(&self) -> impl Iterator<Item = ReplicaId> {

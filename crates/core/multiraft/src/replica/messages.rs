@@ -72,6 +72,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // A candidate that learns of a committed change of membership gives up, which would leave the group without
             // a leader. So we wait to hear of the commit from the leader, which repeats this message.
             MessageType::MsgTimeoutNow if io.condition.is_stopping() || self.has_open_change() => return,
+            MessageType::MsgTimeoutNow => self.slowness.keep_term(message.term + 1),
             MessageType::MsgSnapshot if !self.take_offer(io, &message, may_fetch) => return,
             _ => {}
         }
@@ -93,12 +94,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.slowness.hear(now, from.node, slowness, self.raft.leader() == Some(from));
     }
 
-    /// It is `None` if this replica would refuse the leadership, or would first have much to apply.
+    /// Whether it has much to fetch or to apply.
+    pub fn is_behind(&self) -> bool {
+        self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index().max(self.leaders_word.commit)
+    }
+
+    /// It is `None` if this replica would refuse the leadership, or would first have much to catch up with.
     fn stated_slowness(&self, condition: &NodeCondition) -> Option<Slowness> {
-        let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
+        let is_behind = self.is_behind() || self.is_team_behind;
         let is_willing =
             self.is_active() && self.witnessing.may_soon_lead(&self.raft) && !condition.is_stopping();
-        condition.stated_slowness().filter(|_| is_willing && !is_behind)
+        condition.slowness_as_successor().filter(|_| is_willing && !is_behind)
     }
 
     /// Whether this leader can commit nothing until the recipient has stored many more entries than these.

@@ -138,7 +138,7 @@ impl Mover {
                 }),
             },
             ChangeKind::Lead(node) => replica_on(node)
-                .filter(|&id| leader.is_answering(id) && leader.is_caught_up(id))
+                .filter(|&id| leader.can_soon_succeed(id))
                 .map(MoveStep::HandOver),
             ChangeKind::Split(at) if !membership.is_moving() && state.range.split(at).is_some() => {
                 reached("split: proposed");

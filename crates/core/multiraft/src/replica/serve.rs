@@ -73,7 +73,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let own = own.map(|it| it.stated).filter(|own| {
                 !self.team.is_led_by(self.id.node) && usual.is_none_or(|it| own.is_clearly_above(it))
             });
-            if let Some(successor) = self.slowness.successor_of_winner(term, own, level) {
+            if let Some(successor) = self.slowness.successor_of_winner((term, self.stake()), own, level) {
                 tracing::info!(group = %self.group, to = %successor.node, "elected, but handing over to a quicker node");
                 self.raft.transfer_leader(successor);
             }

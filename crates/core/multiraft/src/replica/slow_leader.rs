@@ -18,8 +18,11 @@
 //! 5. A follower that is already slower than those leaders gets the team only after a longer wait. The planner gives it none, nor any
 //!    follower while commits are slow. A leader that has left is forgiven sooner, since its successor may be unable to carry the load.
 //!
-//! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
-//! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
+//! An election goes to the longest log, however slow its node. So a winner that is far slower than a follower hands over before it
+//! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard. Its successor always serves.
+//!
+//! A follower that would take long to begin serving is handed nothing: one that is behind in any of its team's
+//! shards, or whose witnesses answer slowly. Where everything is starved, the leaders therefore stay.
 //!
 //! A handover may never get through a bad link. Such a leader steps down instead, if it hears a quicker follower. It hears too
 //! little to know whether the others can do without it, so it does that at most once in 20 s.
@@ -49,6 +52,9 @@ const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 /// A leader that is twice as slow as a follower hands over after this long. One that is five times as slow takes a second.
 const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(16);
 
+/// The winner of an election hands over at once if it would otherwise do so within this time.
+const WINNER_LEAVES_WITHIN: Duration = Duration::from_secs(1);
+
 /// Rule 4, after one predecessor, and the wait of rule 5.
 const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
 const BUSY_LEADER_MEMORY: Duration = Duration::from_secs(6);
@@ -68,10 +74,10 @@ impl Stake {
         }
     }
 
-    /// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does.
+    /// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does, and the
+    /// slower the successor, the more it costs. So only the ratio counts, however large the difference.
     fn time_to_be_sure(self, own: Duration, successors: Duration) -> Duration {
-        let gain = own - successors;
-        let doubt = if gain < GRAVE { successors.div_duration_f32(gain) } else { 0.0 };
+        let doubt = successors.div_duration_f32(own - successors);
         let twice_as_slow_for = match self {
             Self::Shard => TWICE_AS_SLOW_FOR,
             Self::Team => TWICE_AS_SLOW_FOR / 4,
@@ -95,7 +101,7 @@ pub(super) struct MemberSlowness {
     settles_until: Now,
     /// Until then its commits count as slow.
     slow_commits_until: Now,
-    /// The last term that it has won.
+    /// The last term that it has won, or been handed.
     won_term: u64,
     /// Set while this replica leads and its node's link is bad.
     bad_link_since: Option<Now>,
@@ -195,10 +201,15 @@ impl MemberSlowness {
         membership.voters().filter(|id| !is_slow(id)).collect()
     }
 
+    /// Has it serve if it wins this term, which it is being handed. Otherwise noisy figures could pass a shard round while nobody serves.
+    pub fn keep_term(&mut self, term: u64) {
+        self.won_term = self.won_term.max(term);
+    }
+
     /// Returns the follower, of those that have its whole log, to which the winner of an election should hand over. It tries once a term.
     pub fn successor_of_winner(
         &mut self,
-        term: u64,
+        (term, stake): (u64, Stake),
         own: Option<Slowness>,
         followers: impl Iterator<Item = ReplicaId>,
     ) -> Option<ReplicaId> {
@@ -206,7 +217,8 @@ impl MemberSlowness {
             return None;
         }
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
-        (own?.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER).then_some(quickest)
+        let own = own.filter(|own| own.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)?;
+        (stake.time_to_be_sure(own.into(), its.into()) <= WINNER_LEAVES_WITHIN).then_some(quickest)
     }
 
     pub fn stands_aside(&self, now: Now) -> bool {
@@ -270,7 +282,7 @@ impl MemberSlowness {
             return None;
         }
         // A follower that falls behind for a moment does not restart the wait, since a starved leader sees many such moments.
-        successors.retain(|&id| leader.is_answering(id) && leader.is_caught_up(id));
+        successors.retain(|&id| leader.can_soon_succeed(id));
         let successor = *match stake {
             // The choice is random, so that a node with many shards does not give them all to one other.
             Stake::Shard => successors.choose(random),

@@ -121,7 +121,7 @@ impl TeamMember {
             false => FOLLOW_AFTER,
         };
         let successor = leader.membership.on(wanted.node)?.id;
-        let is_ready = leader.is_answering(successor) && leader.is_caught_up(successor);
+        let is_ready = leader.can_soon_succeed(successor);
         if now < pursuit.again_at.max(apart_since + wait) || !is_ready || leader.raft.is_changing() {
             return None;
         }

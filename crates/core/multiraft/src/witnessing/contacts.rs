@@ -38,6 +38,8 @@ struct Contact {
     next_probe: Now,
     unanswered_since: Option<Now>,
     slowest: Slowest,
+    /// A moving average of the time that it takes to answer.
+    round_trip: Duration,
 }
 
 /// The longest that a witness has taken to answer, in this period and the last. A slow one answers in bursts, of which only
@@ -108,6 +110,8 @@ impl Contacts {
             let took = now.saturating_sub(contact.unanswered_since.unwrap_or(now));
             if took < TAKE_SPARE_AFTER {
                 contact.slowest.note(now, took);
+                // The later answers of a burst say nothing.
+                contact.round_trip = contact.unanswered_since.map_or(contact.round_trip, |_| (3 * contact.round_trip + took) / 4);
             }
             (contact.last, contact.answered, contact.unanswered_since) =
                 (Some((from, standing)), number, None);
@@ -226,7 +230,16 @@ impl Contacts {
 
     /// The median, over the witnesses, of the longest that each has lately taken to answer.
     pub fn usual_delay(&self) -> Duration {
-        let mut delays = Vec::from_iter(self.by_id.values().map(|contact| contact.slowest.lately()));
+        self.median(|contact| contact.slowest.lately())
+    }
+
+    /// The median, over the witnesses, of their last few answers' mean time.
+    pub fn round_trip(&self) -> Duration {
+        self.median(|contact| contact.round_trip)
+    }
+
+    fn median(&self, time: impl Fn(&Contact) -> Duration) -> Duration {
+        let mut delays = Vec::from_iter(self.by_id.values().map(time));
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollgate_payment::ClientRequest;
-use tollgate_topology::{NodeId, OwnSlowness, Slowness};
+use tollgate_topology::{ChangeKind, NodeId, OwnSlowness, Slowness};
 
 use super::{leader, run};
 use crate::attacks::script::{AttackScript, SHARD};
@@ -84,6 +84,62 @@ fn a_starved_follower_that_wins_by_its_longer_log_never_serves() {
         script.wait_for("a leader", |script| script.has_leader(SHARD));
         assert_eq!(leader(script, SHARD), Some(quick));
         assert!(script.term_on(quick) >= term + 2, "the starved follower never won");
+    });
+}
+
+#[test]
+fn among_starved_machines_a_leader_sits_out_a_worse_spell() {
+    with_members(|script, members @ [first, ..]| {
+        let term = script.term_on(first);
+        members.into_iter().for_each(|node| set_slowness(script, node, 40_000, 40_000));
+        set_slowness(script, first, 100_000, 100_000);
+        script.wait(Duration::from_secs(5));
+        assert_eq!(script.term_on(first), term, "the leadership moved");
+    });
+}
+
+#[test]
+fn no_leader_leaves_while_the_witnesses_would_keep_its_successor_waiting() {
+    with_members(|script, [first, ..]| {
+        let term = script.term_on(first);
+        script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::from_millis(450));
+        for step in 0..120 {
+            if step == 60 {
+                set_slowness(script, first, 20 * USUAL_US, 20 * USUAL_US);
+            }
+            let payment = script.new_mint();
+            script.ask(first, ClientRequest::Submit(payment));
+            script.wait(Duration::from_millis(50));
+        }
+        assert_eq!(script.term_on(first), term, "the leadership moved");
+        script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::ZERO);
+        script.expect_within(Duration::from_secs(3), "the handover", |script| !script.leads(first));
+    });
+}
+
+#[test]
+fn a_successor_serves_before_it_hands_over_again() {
+    with_members(|script, [first, second, _]| {
+        set_slowness(script, second, 6 * USUAL_US, 6 * USUAL_US);
+        script.wait(Duration::from_millis(300));
+        let term = script.term_on(first);
+        script.world.order(SHARD, ChangeKind::Lead(second));
+        script.wait_for("the next leader", |script| !script.leads(first) && script.has_leader(SHARD));
+        assert_eq!((leader(script, SHARD), script.term_on(second)), (Some(second), term + 1));
+    });
+}
+
+#[test]
+fn a_shard_does_not_pause_for_a_successor_that_lags() {
+    with_members(|script, [first, lagging, _]| {
+        script.stall_log(lagging, super::now(script) + Duration::from_secs(1));
+        script.pay(first);
+        script.wait(Duration::from_millis(150));
+        script.world.order(SHARD, ChangeKind::Lead(lagging));
+        script.wait(Duration::from_millis(20));
+        let began = super::now(script);
+        script.pay(first);
+        assert!(super::now(script) < began + Duration::from_millis(200), "a payment waited for it");
     });
 }
 
