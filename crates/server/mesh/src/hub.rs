@@ -164,7 +164,12 @@ impl Hub {
             let mut known = Teams::clone(&teams);
             for hub in teams.teams().iter().map(|it| it.leader) {
                 let is_old_news = table.teams_of_view.hub_of(hub) == Some(hub);
-                table.teams.hub_of(hub).filter(|_| is_old_news).into_iter().for_each(|it| known.promote(hub, it));
+                table
+                    .teams
+                    .hub_of(hub)
+                    .filter(|_| is_old_news)
+                    .into_iter()
+                    .for_each(|it| known.promote(hub, it));
             }
             (table.teams_of_view, table.teams, table.has_long_paths) = (teams, known.into(), has_long_paths);
             self.seat_own_hub(table);

@@ -73,7 +73,9 @@ impl<D: Disk> Leadership<'_, D> {
     /// Whether a handover to this member would be short. The shard pauses until its successor has the whole log, so that one must be
     /// answering, and have all that was committed a tick ago.
     pub fn can_soon_succeed(&self, member: ReplicaId) -> bool {
-        self.is_answering(member) && self.is_caught_up(member) && self.raft.matched(member) >= self.heard.commits[0]
+        self.is_answering(member)
+            && self.is_caught_up(member)
+            && self.raft.matched(member) >= self.heard.commits[0]
     }
 
     pub fn followers(&self) -> impl Iterator<Item = ReplicaId> {

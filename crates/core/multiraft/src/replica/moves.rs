@@ -137,9 +137,9 @@ impl Mover {
                     MoveStep::Propose(GroupEntry::Remove(dead))
                 }),
             },
-            ChangeKind::Lead(node) => replica_on(node)
-                .filter(|&id| leader.can_soon_succeed(id))
-                .map(MoveStep::HandOver),
+            ChangeKind::Lead(node) => {
+                replica_on(node).filter(|&id| leader.can_soon_succeed(id)).map(MoveStep::HandOver)
+            }
             ChangeKind::Split(at) if !membership.is_moving() && state.range.split(at).is_some() => {
                 reached("split: proposed");
                 Some(MoveStep::Split(at))

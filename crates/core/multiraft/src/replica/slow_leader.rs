@@ -217,7 +217,8 @@ impl MemberSlowness {
             return None;
         }
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
-        let own = own.filter(|own| own.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)?;
+        let own =
+            own.filter(|own| own.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)?;
         (stake.time_to_be_sure(own.into(), its.into()) <= WINNER_LEAVES_WITHIN).then_some(quickest)
     }
 

@@ -111,7 +111,9 @@ impl Contacts {
             if took < TAKE_SPARE_AFTER {
                 contact.slowest.note(now, took);
                 // The later answers of a burst say nothing.
-                contact.round_trip = contact.unanswered_since.map_or(contact.round_trip, |_| (3 * contact.round_trip + took) / 4);
+                contact.round_trip = contact
+                    .unanswered_since
+                    .map_or(contact.round_trip, |_| (3 * contact.round_trip + took) / 4);
             }
             (contact.last, contact.answered, contact.unanswered_since) =
                 (Some((from, standing)), number, None);

@@ -1,11 +1,15 @@
 //! Reading the archive at the end of a scenario, as an auditor with no cluster would.
 
 use anyhow::{Result, ensure};
+use tokio::task::JoinSet;
 use tollgate_archive::{Accepted, Archive, ArchiveLimits, Depth, Store};
 use tollgate_payment::{Backend, SignedPayment, Verifier};
 
 use super::Harness;
 use crate::record::RecordEntry;
+
+/// The signatures of a run near the peak would take one thread minutes.
+const CHECKS_AT_ONCE: usize = 8;
 
 impl Harness {
     /// Waits until every spool is empty, and then records what the archive holds, for the checker to compare.
@@ -19,7 +23,7 @@ impl Harness {
 
         let (ledger, record) = (self.cluster.ledger()?, &self.recording_client.record);
         let store = Store::directory(&self.cluster.archive_dir())?;
-        let (mut verifier, mut archived) = (Verifier::new(ledger, Backend::fastest(), rand::random()), 0);
+        let (mut checks, mut archived) = (JoinSet::new(), 0);
         for epoch in 0..=self.epoch {
             let archive = Archive::open(store.clone(), ledger.id, epoch, ArchiveLimits::default()).await?;
             let survey = archive.survey(Depth::Headers).await?;
@@ -27,12 +31,21 @@ impl Harness {
             for stream in &survey.streams {
                 let mut cursor = stream.origin;
                 while let Some(segment) = archive.segment_at(&cursor).await? {
-                    check_signatures(&mut verifier, &segment.payments)?;
                     record.write_all(segment.payments.iter().map(|it| RecordEntry::Archived(it.id.into())));
                     (cursor, archived) = (segment.header.end, archived + segment.payments.len());
+                    if checks.len() == CHECKS_AT_ONCE {
+                        checks.join_next().await.expect("there are some")??;
+                    }
+                    checks.spawn_blocking(move || {
+                        check_signatures(
+                            &mut Verifier::new(ledger, Backend::fastest(), rand::random()),
+                            &segment.payments,
+                        )
+                    });
                 }
             }
         }
+        checks.join_all().await.into_iter().collect::<Result<()>>()?;
         record.write(&RecordEntry::ArchiveRead);
         self.report.figure("archived", archived as f64);
         Ok(())

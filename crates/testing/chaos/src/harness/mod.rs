@@ -181,6 +181,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     }
 
     harness.record_disturbance();
+    harness.note("the checks are over");
     if scenario.changes_the_cluster {
         harness.end_with_the_drill().await;
     }
