@@ -29,6 +29,12 @@ struct Args {
     /// Restore from the payments alone
     #[arg(long)]
     without_export: bool,
+    /// How many processes share the reading
+    #[arg(long, default_value_t = 1)]
+    workers: usize,
+    /// Also time an audit of the archive, and a second one that goes on from its record
+    #[arg(long)]
+    audit: bool,
 }
 
 #[tokio::main]
@@ -45,13 +51,26 @@ async fn main() -> Result<()> {
         run(&old, &["export", "--once"])?;
     }
 
+    let workers = &args.workers.to_string();
+    let start_worker = |number: usize| {
+        let mut command = tokio::process::Command::from(old.command());
+        command.args(["export", "--tasks", "1", "--workers", workers, "--worker", &number.to_string()]);
+        command.current_dir(old.dir()).kill_on_drop(true).spawn()
+    };
+    let _workers = (1..args.workers).map(start_worker).collect::<Result<Vec<_>, _>>()?;
+    for which in ["first", "next"].into_iter().filter(|_| args.audit) {
+        let began = Instant::now();
+        run(&old, &["audit", "--offline", "--record", "audited.json", "--workers", workers])?;
+        println!("the {which} audit took {:.1} s", began.elapsed().as_secs_f64());
+    }
+
     let began = Instant::now();
-    let printed = run(&old, &["restore", "plan", "--retire"])?;
+    let printed = run(&old, &["restore", "plan", "--retire", "--workers", workers])?;
     let hash =
         printed.split_whitespace().skip_while(|it| *it != "--approve").nth(1).context("there is no plan")?;
     let planned = began.elapsed();
     let plan = old.dir().join("restore-plan.json").display().to_string();
-    let found = ["restore", "found", "--plan", &plan, "--approve", hash];
+    let found = ["restore", "found", "--plan", &plan, "--approve", hash, "--workers", workers];
     let create = |folder: &Path, spec| LocalCluster::create_by(folder, spec, &found);
     let mut new = LocalCluster::temporary_by(spec(), create)?;
     let founded = began.elapsed();

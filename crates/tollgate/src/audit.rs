@@ -10,13 +10,16 @@ use tokio::time::sleep;
 use tollgate_admin::{Admin, AssetBooks, Audit};
 use tollgate_archive::{Archive, ArchiveLimits, Depth};
 use tollgate_client::{Client, ConnectArgs};
-use tollgate_export::{Books, Limits, Source, audit_books, audit_history, show_time};
+use tollgate_durable::Readers;
+use tollgate_export::{
+    Books, Crew, Limits, Source, Worker, audit_books, audit_history, audit_since, show_time,
+};
 use tollgate_node::ArchiveLocation;
 use tollgate_payment::{Asset, Ledger, LedgerId, PublicKey, Sums};
 use tollgate_process::LogFormat;
 
 use crate::operate::{connect, print_json};
-use crate::stores::{self, StoreArgs};
+use crate::stores::{self, StoreArgs, WorkersArg};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A ledger is under load if it changes within this time, after the wait for quiet is over.
@@ -44,6 +47,11 @@ pub struct Args {
     /// The founding issuer, in hex [default: from ledger.json in --admin-dir]
     #[arg(long, value_name = "KEY", requires = "offline")]
     issuer: Option<PublicKey>,
+    /// Go on from the audit that this file records, if it exists, and record this one there. No store is read whole
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    record: Option<PathBuf>,
+    #[command(flatten)]
+    workers: WorkersArg,
     /// Where to sort what is read from the archive [default: the folder for temporary files]
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
     scratch: PathBuf,
@@ -206,29 +214,53 @@ async fn books_at_watermark(args: &Args) -> Result<Books> {
         ensure!(Instant::now() < deadline, "it is complete only up to {}", show_time(reached));
         sleep(Duration::from_secs(1)).await;
     }
-    Ok(audit_books(&source, &args.scratch, Limits::default()).await?)
+    Ok(audit_books(&crew(args, &source).await?).await?)
+}
+
+async fn crew(args: &Args, source: &Source) -> Result<Crew> {
+    let workers = Worker { count: args.workers.count(), ..Worker::ALONE };
+    Ok(Crew::new(source, workers, &args.scratch, Limits::default()).await?)
+}
+
+/// The file changes only if the audit passes.
+async fn since_record(args: &Args, path: &Path, source: &Source, issuer: PublicKey) -> Result<Books> {
+    let read = || match path.try_exists()? {
+        true => anyhow::Ok(Some(serde_json::from_slice(&std::fs::read(path)?)?)),
+        false => Ok(None),
+    };
+    let earlier = read().with_context(|| format!("cannot read the record {}", path.display()))?;
+    let record = audit_since(&crew(args, source).await?, issuer, earlier).await?;
+    let written = tollgate_durable::write(path, Readers::Owner, serde_json::to_string(&record)?);
+    written.with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(record.books())
 }
 
 async fn of_archive(args: &Args) -> Result<()> {
+    ensure!(args.record.is_some() || args.workers.count() == 1, "with --offline, --workers needs --record");
     let locations = args.stores.locations()?;
     let source = Source::open(stores::open(&locations)?, None).await?;
     let issuer = args
         .issuer
         .map_or_else(|| saved_issuer(&args.stores.admin_dir, source.signing_ledger(u64::MAX)), Ok)?;
-    let mut problems = Vec::new();
-    for location in &locations {
+    let (mut problems, read_whole) = (Vec::new(), if args.record.is_some() { &[] } else { &locations[..] });
+    for location in read_whole {
         let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);
         problems.extend(found.iter().map(|problem| format!("at {location}, {problem}")));
     }
-    for location in &locations {
+    for location in read_whole {
         let found = damaged_files(location, &source).await.unwrap_or_else(|error| vec![error]);
         let found = Vec::from_iter(
             found.iter().map(|it| format!("at {location}, {it}")).filter(|it| !problems.contains(it)),
         );
         problems.extend(found);
     }
-    let audited = audit_history(&source, issuer, &args.scratch, Limits::default()).await;
-    let books = audited.inspect_err(|error| problems.push(error.to_string())).ok();
+    let audited = match &args.record {
+        Some(path) => since_record(args, path, &source, issuer).await.map_err(|it| format!("{it:#}")),
+        None => audit_history(&source, issuer, &args.scratch, Limits::default())
+            .await
+            .map_err(|it| it.to_string()),
+    };
+    let books = audited.map_err(|problem| problems.push(problem)).ok();
     let rotations = if books.is_some() { source.rotations(issuer).await? } else { Vec::new() };
     if args.json {
         print_json(
@@ -256,6 +288,9 @@ async fn of_archive(args: &Args) -> Result<()> {
         }
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
         if problems.is_empty() {
+            if args.record.is_some() {
+                println!("NOT CHECKED: any later payment, and each store's own copy of each file");
+            }
             println!("The books balance, every signature is right, and no coin is spent twice.");
         }
     }

@@ -1,5 +1,6 @@
 //! `tollgate export`: keeps the list of unspent coins in the archive.
 
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +10,7 @@ use tollgate_export::{Books, Error, Exporter, Limits, Source, Worker, show_time}
 use tollgate_local::LocalCluster;
 use tollgate_process::LogFormat;
 
-use crate::stores::{self, StoreArgs};
+use crate::stores::{self, MOST_WORKERS, StoreArgs};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -27,14 +28,18 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     every: Duration,
     /// How many processes share the work
-    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MOST_WORKERS))]
     workers: u16,
-    /// Which of them this is, from 0. Worker 0 leads, and also does the work of any that is late
+    /// Which of them this is, from 0. Worker 0 leads, and also does the work of any that is late. The others also help a restore or an
+    /// audit that is given --workers
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     worker: u16,
     /// How many sorts or merges to run at once. Each takes about a core, and up to 1 GiB
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
     tasks: u16,
+    /// Where to sort the coins that it counts for a restore or an audit [default: the folder for temporary files]
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
+    scratch: PathBuf,
     /// For a parent process: exit when standard input closes
     #[arg(long, hide = true)]
     supervised: bool,
@@ -51,7 +56,11 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let worker = Worker { number: args.worker.into(), count: args.workers.into(), ..Worker::ALONE };
     let limits = Limits { tasks: args.tasks.into(), ..Limits::default() };
-    let start = async |stores| Source::open(stores, None).await.map(|it| Exporter::new(it, worker, limits));
+    let start = async |stores| {
+        Source::open(stores, None)
+            .await
+            .map(|it| Exporter::new(it, worker, limits).with_scratch(args.scratch.clone()))
+    };
     let locations = args.stores.locations()?;
     let mut stores = stores::open(&locations)?;
     let mut exporter = start(stores.clone()).await?;

@@ -23,6 +23,22 @@ pub struct StoreArgs {
     pub admin_dir: PathBuf,
 }
 
+/// The most processes that share an export, a restore's reading or an audit.
+pub const MOST_WORKERS: i64 = 1024;
+
+#[derive(clap::Args)]
+pub struct WorkersArg {
+    /// Share the reading with the exporter's workers from 1 to one below this. The work passes through the archive's exports/
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MOST_WORKERS))]
+    workers: u16,
+}
+
+impl WorkersArg {
+    pub fn count(&self) -> usize {
+        self.workers.into()
+    }
+}
+
 impl StoreArgs {
     pub fn locations(&self) -> Result<Vec<ArchiveLocation>> {
         let locations = self.config().and_then(|it| it.required_archive());

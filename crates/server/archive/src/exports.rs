@@ -21,6 +21,8 @@ pub enum Folder {
     Coins,
     /// Jobs, and the results of their shares.
     Work,
+    /// The results of the shares that workers have done for a restore or an audit.
+    Chores,
 }
 
 impl fmt::Display for Folder {
@@ -29,6 +31,7 @@ impl fmt::Display for Folder {
             Self::Manifests => "exports/manifests",
             Self::Coins => "exports/coins",
             Self::Work => "exports/work",
+            Self::Chores => "exports/chores",
         })
     }
 }

@@ -16,6 +16,7 @@ use super::{Files, PlanFile, add_followers, open_all};
 use crate::folders::write_text;
 use crate::founders::ADMIN;
 use crate::new_cluster::{ClusterArgs, NewCluster};
+use crate::stores::WorkersArg;
 
 /// Holds the name under which this restore claims its epoch, until it has succeeded.
 const CLAIM: &str = ".unfinished-restore";
@@ -38,6 +39,8 @@ pub struct Args {
     approve: String,
     #[command(flatten)]
     files: Files,
+    #[command(flatten)]
+    workers: WorkersArg,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -71,6 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;
     let mut old = OldEpoch::open(old, Some(plan.epoch)).await?;
+    old.workers = args.workers.count();
     // Rival restores see each other's claims only in the very stores that their plans named.
     ensure!(
         store_ids.is_empty() || store_ids == old.store_ids().await?,

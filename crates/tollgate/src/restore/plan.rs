@@ -12,7 +12,12 @@ use tollgate_restore::{Choice, OldAdmin, OldCluster, OldEpoch, Plan, Statements,
 use super::{Files, PlanFile, add_followers, open_all};
 use crate::folders::{SHARED_SETTINGS, read_table, write_text};
 use crate::follow::{FollowerStore, parse_option};
-use crate::{audit::saved_issuer, feed::parse_time, stores::StoreArgs, witness_addresses};
+use crate::{
+    audit::saved_issuer,
+    feed::parse_time,
+    stores::{StoreArgs, WorkersArg},
+    witness_addresses,
+};
 
 /// Work out what a restore keeps and loses, and write that plan for your approval
 ///
@@ -63,6 +68,8 @@ pub struct Args {
     #[command(flatten)]
     files: Files,
     #[command(flatten)]
+    workers: WorkersArg,
+    #[command(flatten)]
     stores: StoreArgs,
 }
 
@@ -71,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
     let old = async { OldEpoch::open(open_all(&locations)?, None).await };
     let mut old =
         old.await.context("every store must answer; if one is lost, name the others with --archive")?;
+    old.workers = args.workers.count();
     let followers = args.follower.iter().map(|name| FollowerStore::new(name, &args.follower_option));
     let followers = followers.collect::<Result<Vec<_>>>()?;
     add_followers(&mut old, &followers).await?;

@@ -73,6 +73,14 @@ async fn an_audit_passes_under_load_and_an_offline_one_finds_a_gap() {
     let (has_passed, report) = audit(&cluster, "--offline").await;
     assert!(has_passed && report["archive"]["unspent"] == "640", "{report}");
 
+    for flags in ["--record audited.json --workers 2", "--record audited.json"] {
+        let (has_passed, report) = audit(&cluster, &format!("--offline {flags}")).await;
+        assert!(has_passed && report["archive"]["unspent"] == "640", "{report}");
+    }
+    std::fs::write(cluster.local.dir().join("audited.json"), "{").unwrap();
+    let (has_passed, report) = audit(&cluster, "--offline --record audited.json").await;
+    assert!(!has_passed && report["problems"].to_string().contains("cannot read the record"), "{report}");
+
     let first = format!("epochs/000000/streams/00000000/{0:016}/{0:020}-{0:020}.parquet", 0);
     std::fs::remove_file(cluster.local.archive_dirs()[1].join(first)).unwrap();
     let (has_passed, report) = audit(&cluster, "--offline").await;

@@ -3,25 +3,90 @@
 use std::path::Path;
 
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tollgate_payment::{Ledger, PublicKey};
-use tollgate_topology::FineRange;
+use tollgate_topology::{FineRange, IdRange};
 
+use crate::chore::Task;
+use crate::digest::{Digest, DigestKey};
+use crate::manifest::Manifest;
 use crate::tasks::spawn;
-use crate::{Books, Coins, Limits, Result, Source, Tally, Totals, Unspent, Violation};
+use crate::{Books, Coins, Crew, Error, Limits, Result, Source, Tally, Totals, Unspent, Violation};
 
-/// Checks that each spend since the latest export has its coin, and that the coins that are left add up.
-pub async fn audit_books(source: &Source, scratch: &Path, limits: Limits) -> Result<Books> {
-    let time = source.lowest_watermark().await?;
-    let unspent = Unspent::at(source, time, scratch, limits).await?;
-    let count = |range| {
-        let unspent = unspent.clone();
-        async move { unspent.tally(range).await }
-    };
-    unspent.totals().check(over_all_ranges(limits, count).await?)?;
-    Ok(Books { epoch: source.epoch().number, time, totals: unspent.totals() })
+/// What an audit has proved, and so where the next may begin. The auditor keeps it, outside the archive.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AuditRecord {
+    ledger: Ledger,
+    key: DigestKey,
+    /// Of the unspent coins.
+    digest: Digest,
+    /// It has no files. Its frontier's hashes stand for all earlier payments.
+    reached: Manifest,
 }
 
-/// Checks the same since the ledger began, and every hash and signature. The latest export must then agree.
+impl AuditRecord {
+    pub fn books(&self) -> Books {
+        self.reached.books()
+    }
+}
+
+/// Checks that each spend since the latest export has its coin, and that the coins that are left add up.
+pub async fn audit_books(crew: &Crew) -> Result<Books> {
+    Ok(count_coins(crew, crew.source().lowest_watermark().await?, None).await?.0)
+}
+
+/// Also checks every hash and signature since the `earlier` audit, or else since the ledger began. The coins must be just those
+/// that the earlier audit had and those payments leave, so an export that was forged meanwhile does not pass.
+pub async fn audit_since(
+    crew: &Crew,
+    issuer: PublicKey,
+    earlier: Option<AuditRecord>,
+) -> Result<AuditRecord> {
+    let source = crew.source();
+    let (ledger, time) = (Ledger { id: source.ledger(), issuer }, source.lowest_watermark().await?);
+    if earlier.as_ref().is_some_and(|it| it.ledger != ledger || !source.passes(it.reached.stamp(), time)) {
+        return Err(Error::OtherHistory);
+    }
+    let mut has_begun = earlier.is_some();
+    let AuditRecord { key, mut digest, mut reached, .. } = earlier.unwrap_or_else(|| AuditRecord {
+        ledger,
+        key: DigestKey(rand::random()),
+        digest: Digest::default(),
+        reached: Manifest::default(),
+    });
+    while let Some(step) = source.step_after(has_begun.then_some(&reached.frontier), time) {
+        let shares = crew.shares_of(&step);
+        let shares = crew.run(Task::Verify { step: step.clone(), shares, ledger, key }).await?;
+        shares.iter().for_each(|it| digest += it.changes.digest);
+        step.apply(&mut reached, shares.into_iter().map(|it| it.changes).collect());
+        has_begun = true;
+    }
+    let (Books { totals, .. }, found) = count_coins(crew, time, Some(key)).await?;
+    if found != digest
+        || (Totals { last_issuer: reached.totals.last_issuer.clone(), ..totals }) != reached.totals
+    {
+        return Err(Violation::WrongExport.into());
+    }
+    Ok(AuditRecord { ledger, key, digest, reached })
+}
+
+async fn count_coins(crew: &Crew, time: u64, key: Option<DigestKey>) -> Result<(Books, Digest)> {
+    let outline = crew.outline(time).await?;
+    let firsts = Vec::from_iter(outline.end.frontier.streams.iter().map(|it| it.cursor.shard()));
+    let lasts = firsts.iter().skip(1).map(|next| next - 1).chain([u32::MAX]);
+    let ranges = Vec::from_iter(firsts.iter().zip(lasts).map(|(&first, last)| IdRange { first, last }));
+    let counts = crew.count_with(&outline, &ranges, Vec::new(), (None, key)).await;
+    crew.discard(&outline).await;
+    let (mut tally, mut digest) = (Tally::default(), Digest::default());
+    for count in counts? {
+        tally += count.tally;
+        digest += count.digest;
+    }
+    outline.end.totals.check(tally)?;
+    Ok((Books { epoch: crew.source().epoch().number, time, ..outline.books() }, digest))
+}
+
+/// Sorts every coin since the ledger began on this machine, and checks every hash and signature. The latest export must then agree.
 ///
 /// A shard that has stopped holds the watermark back, so coins that are spent twice are also sought beyond it.
 pub async fn audit_history(

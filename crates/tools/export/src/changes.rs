@@ -6,10 +6,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
-use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
-use tollgate_payment::{Asset, Backend, Issued, Ledger, Rotation, SignedPayment, Supply, Verifier};
-use tollgate_topology::Timestamp;
+use tollgate_archive::{Accepted, AcceptedId, Segment, SegmentHeader, compute};
+use tollgate_payment::{
+    Asset, Backend, Issued, Ledger, PaymentId, Rotation, SignedPayment, Supply, Verifier,
+};
+use tollgate_topology::{IdRange, Timestamp};
 
+use crate::digest::{Digest, DigestKey};
 use crate::freezes::FreezeHistory;
 use crate::issuers::check_terms;
 use crate::manifest::{Frontier, Highest, Manifest, Place, Run};
@@ -17,7 +20,7 @@ use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
 use crate::tasks::spawn;
 use crate::walk::Walk;
-use crate::{Error, Result, Source, Totals, Violation};
+use crate::{Error, IdWindow, Result, Source, Totals, Violation};
 
 /// In each share, so that one segment is checked while others are on their way.
 const STREAMS_AT_ONCE: usize = 3;
@@ -37,6 +40,55 @@ pub(crate) struct Changes {
     pub streams: Vec<Place>,
     pub totals: Totals,
     pub runs: Vec<Run>,
+    /// Of all rows, if the sorter has a key.
+    #[serde(default)]
+    pub digest: Digest,
+    /// Those in the sorter's window.
+    #[serde(skip)]
+    pub ids: Vec<AcceptedId>,
+}
+
+impl Changes {
+    fn add(&mut self, other: Self) {
+        self.streams.extend(other.streams);
+        self.totals += other.totals;
+        self.digest += other.digest;
+        self.ids.extend(other.ids);
+    }
+}
+
+/// The rows that a sorter keeps.
+#[derive(Clone)]
+pub(crate) enum Rows {
+    None,
+    Spends,
+    /// The coins of these ranges, and their spends.
+    Within(Arc<[IdRange]>),
+    /// Only the coins. Other ranges' streams are not read, so the totals and the places mean nothing.
+    MadeIn(Arc<[IdRange]>),
+}
+
+impl Rows {
+    pub fn all() -> Self {
+        Self::Within([IdRange::ALL].into())
+    }
+
+    fn keeps(&self, row: &CoinRow) -> bool {
+        match self {
+            Self::None => false,
+            Self::Spends => row.spent,
+            Self::Within(_) => self.has(&row.payment),
+            Self::MadeIn(_) => !row.spent && self.has(&row.payment),
+        }
+    }
+
+    fn has(&self, id: &PaymentId) -> bool {
+        matches!(self, Self::Within(ranges) | Self::MadeIn(ranges) if ranges.iter().any(|it| it.contains(id)))
+    }
+
+    fn needs(&self, Place { cursor, .. }: &Place) -> bool {
+        !matches!(self, Self::MadeIn(ranges) if !ranges.iter().any(|it| it.overlaps(&cursor.range)))
+    }
 }
 
 impl Step {
@@ -65,9 +117,33 @@ pub(crate) struct Sorter {
     pub ledger: Option<Ledger>,
     pub rotations: Arc<[Rotation]>,
     pub freezes: Arc<FreezeHistory>,
+    pub rows: Rows,
+    pub key: Option<DigestKey>,
+    /// It gives the IDs of this window that lie in the ranges of its `rows`.
+    pub window: Option<IdWindow>,
 }
 
 impl Sorter {
+    /// It keeps `rows`, and does nothing else.
+    pub fn new(source: &Source, step: Step, sink: Sink, rows: Rows) -> Self {
+        let (source, rotations, freezes) = (source.clone(), [].into(), Arc::default());
+        Self { source, step, sink, ledger: None, rotations, freezes, rows, key: None, window: None }
+    }
+
+    /// Has it check signatures and rules too, by the rotations and orders that the archive has now.
+    pub async fn verifying(self, ledger: Ledger) -> Result<Self> {
+        let rotations = self.source.rotations(ledger.issuer).await?;
+        let freezes = self.source.freeze_history(&rotations).await?.into();
+        Ok(Self { ledger: Some(ledger), rotations: rotations.into(), freezes, ..self })
+    }
+
+    /// Takes the digest of the rows, and then leaves those that are kept.
+    fn sift(&self, mut rows: Vec<CoinRow>, changes: &mut Changes) -> Vec<CoinRow> {
+        changes.digest += self.key.map(|key| key.digest(&rows)).unwrap_or_default();
+        rows.retain(|row| self.rows.keeps(row));
+        rows
+    }
+
     /// Sorts every `shares`th stream, beginning with number `share`, and those that split from them.
     pub async fn sort(self: Arc<Self>, share: usize, shares: usize) -> Result<Changes> {
         let (sender, batches) = mpsc::channel(1);
@@ -76,35 +152,28 @@ impl Sorter {
             let cover = self.source.cover(self.step.from.epoch);
             changes.totals.coins_made = cover.len() as u64;
             changes.totals.covered = cover.iter().map(|coin| u128::from(coin.amount.get())).sum();
-            sender
-                .try_send(cover.iter().map(|coin| CoinRow::new(*coin, false)).collect())
-                .expect("it has room");
+            let rows = cover.iter().map(|coin| CoinRow::new(*coin, false)).collect();
+            sender.try_send(self.sift(rows, &mut changes)).expect("it has room");
         }
-        let places = Vec::from_iter(self.step.from.streams.iter().copied().skip(share).step_by(shares));
+        let needed = self.step.from.streams.iter().copied().filter(|it| self.rows.needs(it));
+        let places = Vec::from_iter(needed.skip(share).step_by(shares));
         let sorter = self.clone();
         let read = move |place| spawn(sorter.clone().read(place, sender.clone()));
         let reading =
             stream::iter(places).map(read).buffer_unordered(STREAMS_AT_ONCE).try_collect::<Vec<_>>();
         let (read, runs) = tokio::try_join!(spawn(reading), write_runs(batches, &self.sink))?;
-        for (streams, totals) in read {
-            changes.streams.extend(streams);
-            changes.totals += totals;
-        }
+        read.into_iter().for_each(|it| changes.add(it));
         Ok(Changes { runs, ..changes })
     }
 
-    /// Reads a stream and those that split from it. Returns where the next step begins in each.
-    async fn read(
-        self: Arc<Self>,
-        first: Place,
-        batches: mpsc::Sender<Vec<CoinRow>>,
-    ) -> Result<(Vec<Place>, Totals)> {
+    /// Reads a stream and those that split from it. Its `streams` say where the next step begins in each.
+    async fn read(self: Arc<Self>, first: Place, batches: mpsc::Sender<Vec<CoinRow>>) -> Result<Changes> {
         let (after, to, ledger) = (self.step.from.time, self.step.to, self.ledger);
-        let (mut waiting, mut next, mut totals) = (vec![first], Vec::new(), Totals::default());
+        let (mut waiting, mut changes) = (vec![first], Changes::default());
         while let Some(place) = waiting.pop() {
             let mut walk = Walk::begin(&self.source.stores, &self.step.from, place).await?;
             let mut first_unfinished = None;
-            while walk.place.watermark < to {
+            while walk.place.watermark < to && self.rows.needs(&walk.place) {
                 let start @ Place { cursor, watermark } = walk.place;
                 let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
                 let Segment { header, mut payments } = match self.source.segment_at(&cursor).await? {
@@ -119,56 +188,62 @@ impl Sorter {
                 }
                 payments.retain(|it| after < it.timestamp && it.timestamp <= to);
                 let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
-                let (rotations, freezes) = (self.rotations.clone(), self.freezes.clone());
-                let (rows, sums) = compute(move || rows_of(payments, ledger, &rotations, &freezes)).await?;
-                totals += sums;
+                let sorter = self.clone();
+                let (rows, sums) = compute(move || sorter.rows_of(payments, ledger)).await?;
+                changes.add(sums);
                 // If the receiver has gone, its error ends the share.
                 _ = batches.send(rows).await;
             }
-            next.push(first_unfinished.unwrap_or(walk.place));
+            changes.streams.push(first_unfinished.unwrap_or(walk.place));
         }
-        Ok((next, totals))
+        Ok(changes)
     }
-}
 
-fn rows_of(
-    payments: Vec<Accepted>,
-    ledger: Option<Ledger>,
-    rotations: &[Rotation],
-    freezes: &FreezeHistory,
-) -> Result<(Vec<CoinRow>, Totals), Violation> {
-    let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
-    let (mut unverified, mut supply) = (Vec::new(), Supply::default());
-    for Accepted { id, signed, timestamp, .. } in payments {
-        let signed =
-            SignedPayment::decode(signed).map_err(|why| Violation::Invalid { id, why: why.to_string() })?;
-        let payment = signed.payment();
-        if payment.id() != id {
-            return Err(Violation::Invalid { id, why: format!("its bytes are those of {}", payment.id()) });
+    fn rows_of(
+        &self,
+        payments: Vec<Accepted>,
+        ledger: Option<Ledger>,
+    ) -> Result<(Vec<CoinRow>, Changes), Violation> {
+        let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
+        let (mut unverified, mut supply, mut changes) = (Vec::new(), Supply::default(), Changes::default());
+        for Accepted { id, signed, timestamp, serial } in payments {
+            let signed = SignedPayment::decode(signed)
+                .map_err(|why| Violation::Invalid { id, why: why.to_string() })?;
+            let payment = signed.payment();
+            if payment.id() != id {
+                return Err(Violation::Invalid {
+                    id,
+                    why: format!("its bytes are those of {}", payment.id()),
+                });
+            }
+            rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
+            rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
+            if self.window.is_some_and(|it| it.has(&id, timestamp)) && self.rows.has(&id) {
+                changes.ids.push(AcceptedId { id, serial, outputs: payment.output_count() });
+            }
+            totals.payments += 1;
+            totals.last_issuer.note(payment, timestamp);
+            totals.longest_lifetime +=
+                Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
+            totals.coins_spent += u64::from(payment.input_count());
+            totals.coins_made += u64::from(payment.output_count());
+            supply.note(payment);
+            if let Some(ledger) = &ledger {
+                check_terms((ledger, &self.rotations), payment, timestamp)?;
+                self.freezes.check(payment, timestamp)?;
+                unverified.push(signed);
+            }
         }
-        rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
-        rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
-        totals.payments += 1;
-        totals.last_issuer.note(payment, timestamp);
-        totals.longest_lifetime +=
-            Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
-        totals.coins_spent += u64::from(payment.input_count());
-        totals.coins_made += u64::from(payment.output_count());
-        supply.note(payment);
-        if let Some(ledger) = &ledger {
-            check_terms((ledger, rotations), payment, timestamp)?;
-            freezes.check(payment, timestamp)?;
-            unverified.push(signed);
+        if let Some(ledger) = ledger {
+            let verdicts = Verifier::new(ledger, Backend::fastest(), rand::random()).verify(&unverified);
+            if let Some(forged) = verdicts.iter().position(Result::is_err) {
+                return Err(Violation::Forged(unverified[forged].id()));
+            }
         }
+        Issued { minted: totals.minted, redeemed: totals.redeemed } = supply.get(Asset::FOUNDING);
+        changes.totals = Totals { registered: supply.of_registered(), ..totals };
+        Ok((self.sift(rows, &mut changes), changes))
     }
-    if let Some(ledger) = ledger {
-        let verdicts = Verifier::new(ledger, Backend::fastest(), rand::random()).verify(&unverified);
-        if let Some(forged) = verdicts.iter().position(Result::is_err) {
-            return Err(Violation::Forged(unverified[forged].id()));
-        }
-    }
-    Issued { minted: totals.minted, redeemed: totals.redeemed } = supply.get(Asset::FOUNDING);
-    Ok((rows, Totals { registered: supply.of_registered(), ..totals }))
 }
 
 async fn write_runs(mut batches: mpsc::Receiver<Vec<CoinRow>>, sink: &Sink) -> Result<Vec<Run>> {
@@ -189,7 +264,7 @@ async fn write_runs(mut batches: mpsc::Receiver<Vec<CoinRow>>, sink: &Sink) -> R
 }
 
 /// Empties `buffer`.
-async fn write_run(buffer: &mut Vec<CoinRow>, sink: &Sink) -> Result<Run> {
+pub(crate) async fn write_run(buffer: &mut Vec<CoinRow>, sink: &Sink) -> Result<Run> {
     let mut rows = std::mem::take(buffer);
     *buffer = compute(move || {
         rows.sort_unstable_by_key(CoinRow::place);

@@ -19,6 +19,11 @@ pub enum Error {
     Lost { name: String },
     #[error("epoch {0} was not begun with a cut by time")]
     CutBySerials(u32),
+    #[error(
+        "the earlier audit's record is of another ledger or issuer, or of payments that the archive no longer has. \
+         If a restore has dropped those, delete the record"
+    )]
+    OtherHistory,
     #[error("cannot make a scratch folder: {0}")]
     Scratch(std::io::Error),
 }

@@ -1,6 +1,7 @@
 //! What a worker does next. The first one chooses each job and writes its manifest, and the others only do shares.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,8 @@ use tokio::time::sleep;
 use tollgate_archive::exports::{Encoded, Folder};
 
 use crate::changes::Step;
-use crate::job::Job;
+use crate::chore::{Bench, CHORE_SUFFIX, Chore};
+use crate::job::{JOB_SUFFIX, Job};
 use crate::manifest::{Manifest, rows_in};
 use crate::source::Leg;
 use crate::{Books, Error, Limits, Result, Source, show_time, tidy, walk};
@@ -37,6 +39,9 @@ pub struct Exporter {
     worker: Worker,
     limits: Limits,
     is_tidy: bool,
+    scratch: PathBuf,
+    /// The published chores that this worker has turned to.
+    chores: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +54,19 @@ enum Goal {
 
 impl Exporter {
     pub fn new(source: Source, worker: Worker, limits: Limits) -> Self {
-        Self { source, worker, limits, is_tidy: false }
+        Self {
+            source,
+            worker,
+            limits,
+            is_tidy: false,
+            scratch: std::env::temp_dir(),
+            chores: BTreeSet::new(),
+        }
+    }
+
+    /// Where to sort the coins that it counts for a restore or an audit.
+    pub fn with_scratch(self, scratch: PathBuf) -> Self {
+        Self { scratch, ..self }
     }
 
     /// Does all that there is to do for now. Changes end at multiples of `interval`. The first worker returns the
@@ -58,12 +75,42 @@ impl Exporter {
         if self.worker.number == 0 {
             return self.pursue(Goal::Follow((interval.as_micros() as u64).max(1))).await;
         }
+        let work = self.source.stores.list(Folder::Work).await?;
+        self.chores.retain(|name| work.contains(name));
+        // The newest first, since the command of an older one may have been killed.
+        if let Some(name) = work.iter().rfind(|it| it.ends_with(CHORE_SUFFIX) && !self.chores.contains(*it)) {
+            self.help_with(name).await?;
+        }
+        if !work.iter().any(|name| name.ends_with(JOB_SUFFIX)) {
+            return Ok(None);
+        }
         self.source = self.source.latest().await?;
         let head = self.source.manifests(u64::MAX).await?.last().copied();
         if let Some(job) = Job::find(&self.source, head).await? {
             self.do_own_shares(&job.into()).await?;
         }
         Ok(None)
+    }
+
+    /// Only an outage has it try again. The chore's own command reports whatever else is wrong.
+    async fn help_with(&mut self, name: &str) -> Result<()> {
+        let help = async {
+            let Some(chore) = self.source.read_json::<Chore>(name).await? else { return Ok(()) };
+            let source = self.source.at_epoch(Some(chore.epoch)).await?.as_reader(self.worker.number);
+            let (commons, scratch) = (source.stores.clone(), self.scratch.clone());
+            let (shares, began) = (chore.shares_of(self.worker.number), Instant::now());
+            let count = shares.len();
+            Arc::new(chore).work_on(&Bench { source, commons, scratch, limits: self.limits }, shares).await?;
+            tracing::info!("did {count} shares of {name} in {:.1?}", began.elapsed());
+            Ok(())
+        };
+        match help.await {
+            Err(Error::Archive(error)) if error.is_transient() => return Err(error.into()),
+            Err(error) => tracing::error!("cannot help with {name}: {error}"),
+            Ok(()) => {}
+        }
+        self.chores.insert(name.into());
+        Ok(())
     }
 
     /// Makes an export at the present lowest watermark, whether or not one is due.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_archive::exports::{Encoded, Folder, Stage, Stamp};
 use tollgate_topology::FineRange;
 
-use crate::changes::{Changes, Sorter, Step};
+use crate::changes::{Changes, Rows, Sorter, Step};
 use crate::manifest::{Manifest, Run, rows_in};
 use crate::merge::Merge;
 use crate::run::{RunWriter, Sink};
@@ -16,7 +16,7 @@ use crate::{Error, Limits, Result, Source, Tally};
 
 /// A killed worker loses no more of a merge than about this many rows for each task.
 const MAX_SHARE_ROWS: u64 = 1 << 26;
-const JOB_SUFFIX: &str = ".job.json";
+pub(crate) const JOB_SUFFIX: &str = ".job.json";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Job {
@@ -115,14 +115,7 @@ impl Job {
         let sink = Sink { stores: source.stores.clone(), stamp: self.stamp(), limits };
         match &self.task {
             Task::Sort { step, shares } => {
-                let sorter = Sorter {
-                    source: source.clone(),
-                    step: step.clone(),
-                    sink,
-                    ledger: None,
-                    rotations: [].into(),
-                    freezes: Arc::default(),
-                };
+                let sorter = Sorter::new(&source, step.clone(), sink, Rows::all());
                 share.changes = Arc::new(sorter).sort(number, *shares).await?;
             }
             Task::Merge { ranges } => {

@@ -3,6 +3,9 @@
 //! Each payment becomes a row for every coin that it makes or spends. Rows are sorted by coin into *runs*. Merging
 //! all runs brings each spend next to its coin, and what is left over is an *export*.
 //!
+//! A restore or an audit needs no export. Its [`Crew`] sorts only the latest spends, into an [`Outline`]. Whoever then wants a
+//! [`Slice`] of the coins reads only that slice's own streams.
+//!
 //! Invariants:
 //! 1. A manifest's runs hold exactly the ledger at its time, which no stream's watermark is below.
 //! 2. A file of coins has a name of its own, and is written before any manifest that names it. So whoever writes a
@@ -11,6 +14,9 @@
 
 mod audit;
 mod changes;
+mod chore;
+mod crew;
+mod digest;
 mod error;
 mod exporter;
 mod freezes;
@@ -18,6 +24,7 @@ mod issuers;
 mod job;
 mod manifest;
 mod merge;
+mod outline;
 mod payments;
 mod run;
 mod source;
@@ -27,13 +34,16 @@ mod tidy;
 mod unspent;
 mod walk;
 
-pub use audit::{audit_books, audit_history};
+pub use audit::{AuditRecord, audit_books, audit_history, audit_since};
+pub use chore::Count;
+pub use crew::Crew;
 pub use error::{Error, Result, Violation, show_time};
 pub use exporter::{Exporter, Worker};
 pub use freezes::Orders;
 pub use issuers::LastIssuer;
 pub use manifest::{Books, Highest, Tally, Totals};
+pub use outline::Outline;
 pub use payments::StreamEnd;
 pub use source::Source;
 pub use tasks::Limits;
-pub use unspent::{Coins, Unspent};
+pub use unspent::{Coins, IdWindow, Slice, Unspent};

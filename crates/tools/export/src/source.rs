@@ -11,6 +11,7 @@ use tollgate_archive::{
 use tollgate_payment::{Input, LedgerId};
 use tollgate_topology::IdRange;
 
+use crate::changes::Step;
 use crate::manifest::{Frontier, Manifest, Place};
 use crate::stores::{Stores, any_of};
 use crate::{Error, Result, walk};
@@ -61,7 +62,16 @@ impl Source {
 
     /// The same stores at their latest epoch.
     pub(crate) async fn latest(&self) -> Result<Self> {
-        Self::of(self.stores.clone(), &self.stores.on_each(Archive::epochs).await?.concat(), None)
+        self.at_epoch(None).await
+    }
+
+    pub(crate) async fn at_epoch(&self, epoch: Option<u32>) -> Result<Self> {
+        Self::of(self.stores.clone(), &self.stores.on_each(Archive::epochs).await?.concat(), epoch)
+    }
+
+    /// Many readers together then draw evenly on all stores.
+    pub fn as_reader(&self, number: usize) -> Self {
+        Self { stores: self.stores.clone().beginning_with(number), ..self.clone() }
     }
 
     fn of(stores: Stores, epochs: &[Epoch], last: Option<u32>) -> Result<Self> {
@@ -144,6 +154,13 @@ impl Source {
         let (epoch, cut) = self.lineage.iter().find(is_left).expect("the last epoch has no cut");
         let within = reached.filter(|it| it.epoch == epoch.number).cloned();
         Leg { is_first: within.is_none(), from: within.unwrap_or_else(|| self.roots(epoch)), cut: *cut }
+    }
+
+    /// The next step from `reached` toward `time` in the last epoch, unless it is there.
+    pub(crate) fn step_after(&self, reached: Option<&Frontier>, time: u64) -> Option<Step> {
+        let Leg { from, is_first, cut } = self.leg_after(reached);
+        let to = cut.unwrap_or(time);
+        (is_first || from.time < to).then_some(Step { from, to, is_first })
     }
 
     pub(crate) fn roots(&self, epoch: &Epoch) -> Frontier {

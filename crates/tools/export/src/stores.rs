@@ -1,15 +1,20 @@
 //! Several stores as one. Work goes on while any of them answers, unless it [needs all](Stores::needing_all).
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore};
 use tollgate_archive::exports::{Encoded, Folder};
-use tollgate_archive::{Archive, ArchiveLimits, Epoch, Error, Finding, Result, Store, StreamCursor};
+use tollgate_archive::{
+    Archive, ArchiveLimits, ArchiveManifest, Epoch, Error, Finding, Result, Store, StreamCursor,
+};
 use tollgate_payment::LedgerId;
+use tollgate_topology::IdRange;
 
 /// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
 const REST: Duration = Duration::from_secs(120);
@@ -21,6 +26,8 @@ pub(crate) struct Stores {
     members: Arc<[Member]>,
     reads: Arc<Semaphore>,
     needs_all: bool,
+    /// The member that a read asks first.
+    first: usize,
     /// The epochs of the history that is being read.
     epochs: Arc<[Epoch]>,
     /// Those of them whose cluster was started from a backup.
@@ -45,14 +52,27 @@ impl Stores {
             members,
             reads: Semaphore::new(READS_AT_ONCE).into(),
             needs_all: false,
+            first: 0,
             epochs: [].into(),
             gone_back: Arc::default(),
         }
     }
 
+    /// A store of its own in a new folder within `parent`, which lasts as long as the result.
+    pub async fn scratch(ledger: LedgerId, parent: &Path) -> crate::Result<(Self, TempDir)> {
+        let folder = TempDir::with_prefix_in("tollgate-sort-", parent).map_err(crate::Error::Scratch)?;
+        let store = Store::directory(folder.path())?;
+        Archive::create(&store, ArchiveManifest { ledger, period_seconds: 1 }, &[IdRange::ALL]).await?;
+        Ok((Self::new(ledger, vec![store]), folder))
+    }
+
     /// A file is then absent only if every store has said so, and any other outage is an error.
     pub fn needing_all(self) -> Self {
         Self { needs_all: true, ..self }
+    }
+
+    pub fn beginning_with(self, number: usize) -> Self {
+        Self { first: number % self.members.len(), ..self }
     }
 
     pub fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
@@ -137,8 +157,9 @@ impl Stores {
 
     fn working(&self) -> Vec<&Member> {
         let is_rested = |member: &&Member| member.failed.lock().is_none_or(|at| at.elapsed() > REST);
-        let rested = Vec::from_iter(self.members.iter().filter(is_rested));
-        if self.needs_all || rested.is_empty() { self.members.iter().collect() } else { rested }
+        let all = || self.members[self.first..].iter().chain(&self.members[..self.first]);
+        let rested = Vec::from_iter(all().filter(is_rested));
+        if self.needs_all || rested.is_empty() { all().collect() } else { rested }
     }
 
     async fn call<'a, T, F>(&self, member: &'a Member, call: &impl Fn(&'a Archive) -> F) -> Result<T>

@@ -6,7 +6,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive::exports::{Folder, Stage, Stamp};
 use tollgate_archive::{Archive, Error as ArchiveError};
 
+use crate::chore::{CHORE_SUFFIX, is_abandoned};
 use crate::run::or_lost;
+use crate::stores::Stores;
 use crate::{Error, Result, Source};
 
 const EXPORTS_KEPT: usize = 2;
@@ -30,15 +32,15 @@ pub(crate) async fn tidy(source: &Source) -> Result<()> {
     }
     // A later stamp is that of a job under way.
     let is_useless = |name: &String| {
-        Stamp::of_file(name).is_some_and(|it| it <= head)
+        Stamp::of_file(name).is_some_and(|it| it <= head || is_abandoned(it))
             && !manifests.contains(name)
             && !coins.contains(name)
     };
-    for folder in [Folder::Manifests, Folder::Work, Folder::Coins] {
+    for folder in [Folder::Manifests, Folder::Work, Folder::Coins, Folder::Chores] {
         delete(source, folder, is_useless).await?;
     }
     let wanted = [(Folder::Coins, &coins), (Folder::Manifests, &manifests)];
-    source.stores.on_each(|archive| fill(source, archive, wanted)).await?.into_iter().collect()
+    source.stores.on_each(|archive| fill(&source.stores, archive, &wanted)).await?.into_iter().collect()
 }
 
 /// Deletes the manifests that need a lost file, and any job, so that the work is done again.
@@ -49,7 +51,7 @@ pub(crate) async fn give_up(source: &Source, lost: &str) -> Result<()> {
             useless.insert(stamp.manifest());
         }
     }
-    delete(source, Folder::Work, |_| true).await?;
+    delete(source, Folder::Work, |name| !name.ends_with(CHORE_SUFFIX)).await?;
     delete(source, Folder::Manifests, |name| useless.contains(name)).await
 }
 
@@ -67,15 +69,15 @@ pub(crate) async fn delete(
 }
 
 /// The outer error is the store's, and the inner one is about the files.
-async fn fill(
-    source: &Source,
+pub(crate) async fn fill(
+    from: &Stores,
     archive: &Archive,
-    wanted: [(Folder, &BTreeSet<String>); 2],
+    wanted: &[(Folder, &BTreeSet<String>)],
 ) -> Result<Result<()>, ArchiveError> {
-    for (folder, names) in wanted {
+    for &(folder, names) in wanted {
         let present = BTreeSet::from_iter(archive.exports().list(folder).await?);
         let copy = |name: String| async move {
-            let file = or_lost(&name, source.stores.find(|it| it.exports().read_whole(&name)).await)?;
+            let file = or_lost(&name, from.find(|it| it.exports().read_whole(&name)).await)?;
             Ok(archive.exports().write(&file).await?)
         };
         let lacking = Vec::from_iter(names.difference(&present).cloned());

@@ -5,21 +5,42 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::sync::Mutex;
 use tollgate_archive::exports::CoinRow;
-use tollgate_archive::{Archive, ArchiveManifest, Store};
-use tollgate_payment::{Input, Ledger};
+use tollgate_archive::{Accepted, AcceptedId, EpochCut};
+use tollgate_payment::{Input, Ledger, PaymentId, SignedPayment};
 use tollgate_topology::{FineRange, IdRange};
 
-use crate::changes::{Sorter, Step};
+use crate::changes::{Changes, Rows, Sorter, Step};
 use crate::manifest::{Manifest, Run, rows_in};
 use crate::merge::Merge;
 use crate::run::{RunWriter, Sink};
-use crate::source::Leg;
 use crate::stores::Stores;
 use crate::tasks::spawn;
-use crate::{Error, Limits, Result, Source, Tally, Totals, Violation};
+use crate::{Error, Limits, Outline, Result, Source, Tally, Totals, Violation};
+
+/// The part of the ledger that a reader wants.
+#[derive(Clone)]
+pub struct Slice {
+    /// In order.
+    pub ranges: Arc<[IdRange]>,
+    pub window: Option<IdWindow>,
+}
+
+/// The accepted IDs that expire at `expiring_from` or later, of which none has a timestamp at or below `after`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct IdWindow {
+    pub after: u64,
+    pub expiring_from: u32,
+}
+
+impl IdWindow {
+    pub(crate) fn has(&self, id: &PaymentId, timestamp: u64) -> bool {
+        timestamp > self.after && id.expiry().0 >= self.expiring_from
+    }
+}
 
 /// The ledger at one time. Cloning is cheap, and many ranges may be read at once.
 #[derive(Clone)]
@@ -30,13 +51,18 @@ pub struct Unspent {
     state: Arc<Mutex<(Arc<Runs>, BTreeSet<String>)>>,
 }
 
-struct Request {
-    source: Source,
-    time: u64,
-    scratch: PathBuf,
-    limits: Limits,
+pub(crate) struct Request {
+    pub source: Source,
+    pub time: u64,
+    pub scratch: PathBuf,
+    pub limits: Limits,
     /// If it is given, no export is used and every signature is checked.
-    ledger: Option<Ledger>,
+    pub ledger: Option<Ledger>,
+    pub slice: Slice,
+    /// One that is no later than `time`, with the stores that have its spends.
+    pub outline: Option<(Outline, Stores)>,
+    /// Spends beyond those of the payments.
+    pub spent: Option<(Stores, Run)>,
 }
 
 struct Runs {
@@ -44,7 +70,9 @@ struct Runs {
     /// The changes of the payments after the time, if the whole history is verified.
     later: Vec<(Stores, Run)>,
     /// What they began from.
-    base: Manifest,
+    start: Outline,
+    /// Those of the slice's IDs that are later than its manifest.
+    ids: Vec<AcceptedId>,
     totals: Totals,
     _scratch: TempDir,
 }
@@ -56,8 +84,24 @@ impl Unspent {
     /// It starts from the latest manifest that is not later, if there is one. The payments since then are sorted into
     /// a temporary folder in `scratch`, at 77 bytes for each input and output.
     pub async fn at(source: &Source, time: u64, scratch: &Path, limits: Limits) -> Result<Self> {
-        Self::of(Request { source: source.clone(), time, scratch: scratch.into(), limits, ledger: None })
-            .await
+        Self::of(Request::new(source, time, scratch, limits)).await
+    }
+
+    /// Like [`Self::at`], but it sorts only the slice's coins, and no others may be asked for. If the restore that began the
+    /// epoch has left its outline, it reads only the slice's own streams of the earlier epochs.
+    pub async fn of_slice(
+        source: &Source,
+        time: u64,
+        slice: Slice,
+        scratch: &Path,
+        limits: Limits,
+    ) -> Result<Self> {
+        let outline = match source.epoch().predecessor.as_ref().map(|it| (it.epoch, &it.cut)) {
+            Some((epoch, &EpochCut::Time(cut))) => Outline::published(source, epoch, cut).await?,
+            _ => None,
+        };
+        let outline = outline.map(|it| (it, source.stores.clone()));
+        Self::of(Request { slice, outline, ..Request::new(source, time, scratch, limits) }).await
     }
 
     /// Reads every payment since the ledger began, and checks its signatures.
@@ -68,17 +112,10 @@ impl Unspent {
         scratch: &Path,
         limits: Limits,
     ) -> Result<Self> {
-        Self::of(Request {
-            source: source.clone(),
-            time,
-            scratch: scratch.into(),
-            limits,
-            ledger: Some(ledger),
-        })
-        .await
+        Self::of(Request { ledger: Some(ledger), ..Request::new(source, time, scratch, limits) }).await
     }
 
-    async fn of(request: Request) -> Result<Self> {
+    pub(crate) async fn of(request: Request) -> Result<Self> {
         let mut lost = BTreeSet::new();
         let runs = request.prepare(&mut lost).await?;
         Ok(Self {
@@ -103,6 +140,29 @@ impl Unspent {
         Ok(coins.tally())
     }
 
+    /// Visits the IDs of the slice's window that lie in `range`, in no order.
+    pub async fn visit_ids(&self, range: IdRange, mut visit: impl FnMut(AcceptedId)) -> Result<()> {
+        let (runs, Request { source, slice, .. }) = (self.state.lock().await.0.clone(), &*self.request);
+        let Some(window) = slice.window else { return Ok(()) };
+        runs.ids.iter().filter(|it| range.contains(&it.id)).copied().for_each(&mut visit);
+        let exported_until = runs.start.base.as_ref().map_or(0, |it| it.frontier.time);
+        let mut fault = None;
+        let decode = |Accepted { id, serial, timestamp, signed }| match window
+            .has(&id, timestamp)
+            .then(|| SignedPayment::decode(signed))
+        {
+            Some(Ok(it)) if it.id() == id => {
+                visit(AcceptedId { id, serial, outputs: it.payment().output_count() })
+            }
+            Some(_) => fault = Some(Violation::Invalid { id, why: "its bytes are not its own".into() }),
+            None => {}
+        };
+        if window.after < exported_until {
+            source.visit_payments(range, window.after + 1..=exported_until, decode).await?;
+        }
+        fault.map_or(Ok(()), |it| Err(it.into()))
+    }
+
     /// Checks that no payment after the time spends a coin that any other has spent. Its parent may not be archived yet, so
     /// that is all that can be asked of it.
     pub(crate) async fn check_later_spends(&self, range: FineRange) -> Result<()> {
@@ -125,7 +185,7 @@ impl Unspent {
     async fn do_without(&self, name: String, used: &Arc<Runs>) -> Result<()> {
         let (runs, lost) = &mut *self.state.lock().await;
         if Arc::ptr_eq(runs, used) {
-            note_loss(name, &used.base, lost)?;
+            note_loss(name, &used.start, lost)?;
             *runs = self.request.prepare(lost).await?.into();
         }
         Ok(())
@@ -133,8 +193,8 @@ impl Unspent {
 }
 
 /// Fails if the file was one in the scratch folder, since another start might lose another.
-fn note_loss(name: String, base: &Manifest, lost: &mut BTreeSet<String>) -> Result<()> {
-    if base.files().all(|file| file.name != name) {
+fn note_loss(name: String, start: &Outline, lost: &mut BTreeSet<String>) -> Result<()> {
+    if start.files().all(|file| file.name != name) {
         return Err(Error::Lost { name });
     }
     tracing::warn!(
@@ -145,93 +205,110 @@ fn note_loss(name: String, base: &Manifest, lost: &mut BTreeSet<String>) -> Resu
 }
 
 impl Request {
+    pub fn new(source: &Source, time: u64, scratch: &Path, limits: Limits) -> Self {
+        let (source, slice) = (source.clone(), Slice { ranges: [IdRange::ALL].into(), window: None });
+        Self {
+            source,
+            time,
+            scratch: scratch.into(),
+            limits,
+            ledger: None,
+            slice,
+            outline: None,
+            spent: None,
+        }
+    }
+
     async fn prepare(&self, lost: &mut BTreeSet<String>) -> Result<Runs> {
         loop {
-            let base = match self.ledger {
-                None => self.source.latest_manifest(self.time, lost).await?,
-                Some(_) => None,
-            };
-            match self.prepare_from(base.clone()).await {
-                Err(Error::Lost { name }) => note_loss(name, &base.unwrap_or_default(), lost)?,
+            let (start, commons) = self.start(lost).await?;
+            match self.prepare_from(start.clone(), commons).await {
+                Err(Error::Lost { name }) => note_loss(name, &start, lost)?,
                 prepared => return prepared,
             }
         }
     }
 
-    async fn prepare_from(&self, base: Option<Manifest>) -> Result<Runs> {
-        let Self { ref source, time, limits, ledger, .. } = *self;
-        let rotations: Arc<[_]> = match ledger {
-            Some(ledger) => source.rotations(ledger.issuer).await?.into(),
-            None => [].into(),
+    /// The outline or the manifest that reaches furthest, with the stores that have the former's spends.
+    async fn start(&self, lost: &BTreeSet<String>) -> Result<(Outline, &Stores)> {
+        let manifest = match self.ledger {
+            None => self.source.latest_manifest(self.time, lost).await?,
+            Some(_) => None,
         };
-        let freezes = Arc::new(match ledger {
-            Some(_) => source.freeze_history(&rotations).await?,
-            None => Default::default(),
+        let reach = |it: &Manifest| (it.frontier.epoch, it.frontier.time);
+        let outline = self.outline.as_ref().filter(|(it, _)| {
+            Some(reach(&it.end)) > manifest.as_ref().map(reach)
+                && !it.files().any(|file| lost.contains(&file.name))
         });
-        let folder = TempDir::with_prefix_in("tollgate-sort-", &self.scratch).map_err(Error::Scratch)?;
-        let store = Store::directory(folder.path())?;
-        Archive::create(
-            &store,
-            ArchiveManifest { ledger: source.ledger(), period_seconds: 1 },
-            &[IdRange::ALL],
-        )
-        .await?;
-        let scratch = Stores::new(source.ledger(), vec![store]);
-        let sorter = |step: Step, ledger| {
+        Ok(outline
+            .map_or((Outline::of(manifest), &self.source.stores), |(it, commons)| (it.clone(), commons)))
+    }
+
+    async fn prepare_from(&self, start: Outline, commons: &Stores) -> Result<Runs> {
+        let Self { ref source, time, limits, ledger, slice: Slice { ref ranges, window }, .. } = *self;
+        let (scratch, folder) = Stores::scratch(source.ledger(), &self.scratch).await?;
+        let sorter = |step: &Step, rows| {
             let sink = Sink { stores: scratch.clone(), stamp: step.stamp(), limits };
-            Sorter {
-                source: source.clone(),
-                step,
-                sink,
-                ledger,
-                rotations: rotations.clone(),
-                freezes: freezes.clone(),
-            }
+            Sorter { window, ..Sorter::new(source, step.clone(), sink, rows) }
         };
 
-        let mut next = Some(source.leg_after(base.as_ref().map(|it| &it.frontier)));
-        let base = base.unwrap_or_default();
-        let mut tail = Manifest { totals: base.totals.clone(), ..Manifest::default() };
-        while let Some(Leg { from, is_first, cut }) =
-            next.filter(|it| it.is_first || it.from.time < it.cut.unwrap_or(time))
-        {
-            let step = Step { from, to: cut.unwrap_or(time), is_first };
-            sort(sorter(step, ledger), &mut tail).await?;
-            next = cut.map(|_| source.leg_after(Some(&tail.frontier)));
+        let (mut reached, mut ids) = (start.clone(), Vec::new());
+        let spends = std::mem::take(&mut reached.end.changes);
+        for step in &start.steps {
+            for share in sort(sorter(step, Rows::MadeIn(ranges.clone()))).await? {
+                reached.end.changes.extend(share.runs);
+                ids.extend(share.ids);
+            }
         }
-        let mut later = Manifest::default();
+        while let Some(step) = reached.next_step(source, time) {
+            let mut sorter = sorter(&step, Rows::Within(ranges.clone()));
+            if let Some(ledger) = ledger {
+                sorter = sorter.verifying(ledger).await?;
+            }
+            let mut shares = sort(sorter).await?;
+            shares.iter_mut().for_each(|share| ids.append(&mut share.ids));
+            step.apply(&mut reached.end, shares);
+            reached.steps.push(step);
+        }
+        let (tail, mut later) = (reached.end, Manifest::default());
         if ledger.is_some() {
             // Their signatures are left out, since an issuer may have come after the rotations were read.
             let step = Step { from: tail.frontier.clone(), to: u64::MAX, is_first: false };
-            sort(sorter(step, None), &mut later).await?;
+            step.apply(&mut later, sort(sorter(&step, Rows::all())).await?);
         }
 
         let sink = Sink { stores: scratch.clone(), stamp: tail.stamp(), limits };
-        let mut runs = Vec::from_iter(base.runs().map(|run| (source.stores.clone(), run.clone())));
+        let exported = start.base.iter().flat_map(Manifest::runs);
+        let mut runs = Vec::from_iter(exported.map(|run| (source.stores.clone(), run.clone())));
+        runs.extend(spends.into_iter().map(|run| (commons.clone(), run)).chain(self.spent.clone()));
         runs.extend(tail.changes.into_iter().map(|run| (scratch.clone(), run)));
         let later = Vec::from_iter(later.changes.into_iter().map(|run| (scratch.clone(), run)));
-        let (runs, later) = (merge_down(runs, &sink).await?, merge_down(later, &sink).await?);
-        Ok(Runs { runs, later, base, totals: tail.totals, _scratch: folder })
+        let (runs, later) = (merge_down(runs, &sink, ranges).await?, merge_down(later, &sink, ranges).await?);
+        Ok(Runs { runs, later, start, ids, totals: tail.totals, _scratch: folder })
     }
 }
 
-async fn sort(sorter: Sorter, manifest: &mut Manifest) -> Result<()> {
+async fn sort(sorter: Sorter) -> Result<Vec<Changes>> {
     let (tasks, sorter) = (sorter.sink.limits.tasks, Arc::new(sorter));
-    let shares = Vec::from_iter((0..tasks).map(|it| spawn(sorter.clone().sort(it, tasks))));
-    sorter.step.apply(manifest, try_join_all(shares).await?);
-    Ok(())
+    try_join_all(Vec::from_iter((0..tasks).map(|it| spawn(sorter.clone().sort(it, tasks))))).await
 }
 
-/// Merges the smallest runs until few enough are left to be read at once.
-async fn merge_down(mut runs: Vec<(Stores, Run)>, sink: &Sink) -> Result<Vec<(Stores, Run)>> {
+/// Merges the smallest runs until few enough are left to be read at once. It drops their rows outside the `ranges`, which ascend.
+async fn merge_down(
+    mut runs: Vec<(Stores, Run)>,
+    sink: &Sink,
+    ranges: &[IdRange],
+) -> Result<Vec<(Stores, Run)>> {
     let limits = sink.limits;
     while runs.len() > limits.runs {
         runs.sort_by_cached_key(|(_, run)| rows_in(run));
         let smallest = Vec::from_iter(runs.drain(..limits.runs.min(runs.len() - limits.runs + 1)));
-        let (mut merge, mut writer) =
-            (Merge::open(&smallest, FineRange::ALL, limits).await?, RunWriter::new(sink));
-        while let Some(rows) = merge.next().await? {
-            writer.push(&rows).await?;
+        let mut writer = RunWriter::new(sink);
+        for &range in ranges {
+            let mut merge = Merge::open(&smallest, range.into(), limits).await?;
+            while let Some(rows) = merge.next().await? {
+                writer.push(&rows).await?;
+            }
         }
         runs.push((sink.stores.clone(), writer.finish().await?));
     }
@@ -257,7 +334,7 @@ impl Coins {
         self.tally.clone()
     }
 
-    async fn next_rows(&mut self) -> Result<Option<Vec<CoinRow>>> {
+    pub(crate) async fn next_rows(&mut self) -> Result<Option<Vec<CoinRow>>> {
         while let Some(range) = self.rest {
             let (runs, merge) = match self.merge.take() {
                 Some((runs, merge)) => (runs, Ok(merge)),

@@ -2,20 +2,16 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, stream};
 use tollgate_archive::{Accepted, OpeningShard, Root};
-use tollgate_export::{Tally, Violation};
+use tollgate_export::{Error, Tally, Violation};
 use tollgate_payment::PaymentId;
 
 use crate::closure::Survivor;
 use crate::progress::step;
 use crate::survivors::Survivors;
 use crate::{OldEpoch, Plan};
-
-const SHARDS_AT_ONCE: usize = 4;
 
 impl Plan {
     /// Makes every check that founding a cluster by this plan will make of the archive.
@@ -54,7 +50,6 @@ pub(crate) async fn count(
     scratch: &Path,
 ) -> Result<Vec<OpeningShard>> {
     let mut shards = vec![OpeningShard::default(); roots.len()];
-    plan.visit_unsealed_ids(old, |id| shards[root_of(roots, &id)].ids += 1).await?;
     // The coins that the kept payments leave, and those of the cut that they spend.
     let (mut made, mut spent) = (HashMap::new(), HashMap::new());
     for Survivor { payment, .. } in kept {
@@ -68,32 +63,27 @@ pub(crate) async fn count(
         (shard.carried, shard.ids) = (shard.carried + 1, shard.ids + 1);
     }
 
-    let (unspent, spent) = (old.unspent(plan.cut, scratch).await?, Arc::new(spent));
-    let progress = step(&format!("Counting {} coins", unspent.totals().coins()), "coins");
-    let tally = |root: &Root| {
-        let (mut coins, spent, progress) = (unspent.range(root.range), spent.clone(), progress.clone());
-        tokio::spawn(async move {
-            let mut left = Tally::default();
-            while let Some(batch) = coins.next().await? {
-                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.money());
-                progress.inc(batch.len() as u64);
+    let (outline, ranges) =
+        (old.outline(plan.cut, scratch).await?, Vec::from_iter(roots.iter().map(|it| it.range)));
+    let (crew, totals) = (old.crew(scratch).await?, outline.books().totals);
+    let _progress = step(&format!("Counting {} coins", totals.coins()), "");
+    let counts =
+        match crew.count(&outline, &ranges, spent.values().copied().collect(), plan.unsealed_ids()).await {
+            Err(Error::Violation(
+                Violation::NoCoin(coin) | Violation::Misstated(coin) | Violation::SpentTwice(coin),
+            )) if spent.contains_key(&coin) => {
+                bail!("a payment that the plan keeps spends a coin that the archive lacks: {coin}")
             }
-            anyhow::Ok((coins.tally(), left))
-        })
-    };
-    let (mut tallies, mut at_cut) =
-        (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
-    for shard in &mut shards {
-        let (all, left) = tallies.next().await.expect("each root has a tally")??;
-        (shard.coins, shard.amount) = (left.coins, left.sums.iter().map(|(_, sum)| sum).sum());
-        at_cut += all;
+            counts => counts?,
+        };
+    let mut at_cut = Tally::default();
+    spent.values().for_each(|coin| at_cut += coin.money());
+    for (shard, count) in shards.iter_mut().zip(counts) {
+        (shard.coins, shard.amount) = (count.tally.coins, count.tally.sums.iter().map(|(_, sum)| sum).sum());
+        shard.ids += count.ids;
+        at_cut += count.tally;
     }
-    let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
-    unspent.totals().check(at_cut)?;
-    ensure!(
-        found == spent.len() as u64,
-        "a payment that the plan keeps spends a coin that the archive lacks"
-    );
+    totals.check(at_cut)?;
     for coin in made.values() {
         let shard = &mut shards[root_of(roots, &coin.coin.payment)];
         (shard.coins, shard.amount) = (shard.coins + 1, shard.amount + u128::from(coin.amount.get()));

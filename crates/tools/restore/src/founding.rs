@@ -21,7 +21,7 @@ use crate::progress::step;
 use crate::survivors::Survivors;
 use crate::{OldCluster, OldEpoch, Plan, ranges};
 
-const SHARDS_AT_ONCE: usize = 4;
+const SHARDS_AT_ONCE: usize = 8;
 
 impl Plan {
     pub fn is_drill(&self) -> bool {
@@ -159,6 +159,7 @@ impl<'a> Founding<'a> {
             let copy = Archive::copy_all(&self.old.archives, store, || progress.inc(1));
             copy.await.context("the archive is not copied whole; run the same command again")?;
         }
+        self.old.publish_outline(stores.iter().map(|(_, store)| store.clone()).collect()).await?;
         drop(progress);
         let progress = step(&format!("Beginning epoch {}", self.epoch.number), "stores");
         for store in all {
@@ -265,9 +266,8 @@ impl<'a> Founding<'a> {
 
     async fn begin_in(&self, store: &Store) -> Result<()> {
         let old = self.open(store, self.plan.epoch).await?;
-        for end in &self.old_ends {
-            old.close_stream(end.cursor, self.plan.cut).await?;
-        }
+        let closings = stream::iter(&self.old_ends).map(|end| old.close_stream(end.cursor, self.plan.cut));
+        closings.buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await?;
         old.begin_epoch(&self.epoch).await?;
         let archive = self.open(store, self.epoch.number).await?;
         let carry = async |(root, records): (&Root, &Vec<Record>)| {

@@ -6,17 +6,15 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use tokio::runtime::Handle;
-use tollgate_archive::{Accepted, Opening, OpeningShard, Store, StreamCursor, compute};
+use tollgate_archive::{AcceptedId, Opening, OpeningShard, Store, StreamCursor, compute};
 use tollgate_directory::Genesis;
-use tollgate_export::{Limits, Source, Unspent};
+use tollgate_export::{IdWindow, Limits, Slice, Source, Unspent};
 use tollgate_ledger::{FrozenOwners, LedgerTuning, OpeningState, OpeningTotals, Shard, Tenure};
 use tollgate_multiraft::FoundingGroup;
 use tollgate_multiraft::disk::{Author, Disk, DiskJob, HistoryRecord};
 use tollgate_payment::Expiry;
 use tollgate_storage::{LaneDisk, Storage};
 use tollgate_topology::{NodeId, Timestamp};
-
-use crate::old_epoch::decode;
 
 /// Stores each founding shard of `node` that `storage` has never had. Call it before any lane starts. It opens the `stores`
 /// only if there is such a shard, and may be repeated after an error or a crash. It empties the folder `scratch`.
@@ -44,7 +42,7 @@ pub async fn load(
         "loading the restored ledger from the archive"
     );
     std::fs::create_dir(scratch)?;
-    let source = Source::open(stores()?, Some(genesis.epoch)).await?;
+    let source = Source::open(stores()?, Some(genesis.epoch)).await?.as_reader(node.0 as usize);
     let opening = source.epoch().opening.clone().context("no restore has begun the archive's epoch")?;
     let has_our_shards =
         source.epoch().roots.iter().map(|it| it.range).eq(genesis.shards.iter().map(|it| it.range));
@@ -55,10 +53,14 @@ pub async fn load(
         source.ledger() == genesis.ledger.id && has_our_shards && has_our_past,
         "the archive is not the one that this cluster was restored in"
     );
-    let unspent = Unspent::at(&source, opening.time, scratch, limits).await?;
     let orders = source.orders(opening.orders.orders).await?;
     orders.check_whole()?;
     ensure!(orders.tally() == opening.orders, "the archive's orders are not those of the plan");
+    let slice = Slice {
+        ranges: lacking.iter().map(|&number| genesis.shards[number].range).collect(),
+        window: Some(IdWindow { after: opening.ids_after, expiring_from: source.epoch().ids_from() }),
+    };
+    let unspent = Unspent::of_slice(&source, opening.time, slice, scratch, limits).await?;
     let loader = Arc::new(Loader {
         frozen: FrozenOwners::from(&orders.frozen()),
         genesis: genesis.clone(),
@@ -135,16 +137,11 @@ impl Loader {
             state.add_coins(&batch);
         }
         let mut ids = 0;
-        let remember = |accepted @ Accepted { id, serial, .. }: Accepted| {
-            // One that cannot be decoded shows in the count.
-            if id.expiry() >= horizon
-                && let Ok(payment) = decode(accepted)
-            {
-                state.add_accepted(id, HistoryRecord { serial, outputs: payment.output_count() });
-                ids += 1;
-            }
+        let remember = |AcceptedId { id, serial, outputs }| {
+            state.add_accepted(id, HistoryRecord { serial, outputs });
+            ids += 1;
         };
-        source.visit_payments(range, opening.ids_after + 1..=opening.time, remember).await?;
+        self.unspent.visit_ids(range, remember).await?;
 
         let shard = Shard::of(state.finish(), LedgerTuning::default());
         let audit = shard.state().audit();

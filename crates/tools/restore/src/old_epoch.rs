@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::sync::{Mutex, OnceCell};
 use tollgate_archive::{
     Accepted, Archive, ArchiveLimits, Error, Finding, Segment, Store, StreamCursor, Tail, Tails, WitnessCopy,
 };
-use tollgate_export::{Limits, Source, StreamEnd, Unspent};
+use tollgate_export::{Crew, Limits, Outline, Source, StreamEnd, Worker};
 use tollgate_multiraft::LastMarks;
 use tollgate_payment::{LedgerId, Payment, SignedPayment};
 use tollgate_topology::Timestamp;
@@ -16,6 +17,8 @@ use tollgate_witness_rules::Record;
 
 use crate::progress::step;
 use crate::ranges::cover_all;
+
+const STREAMS_AT_ONCE: usize = 16;
 
 pub struct OldEpoch {
     pub(crate) names: Vec<String>,
@@ -25,6 +28,11 @@ pub struct OldEpoch {
     pub(crate) followers: Vec<Tails>,
     /// Its cluster was started from a backup. So no mark and no watermark proves that a payment was never accepted.
     pub(crate) went_back: bool,
+    /// How many processes read it, with this one.
+    pub workers: usize,
+    crew: OnceCell<Crew>,
+    /// The last that was made. A command needs one several times.
+    outline: Mutex<Option<Outline>>,
 }
 
 /// How far the names and the idle marks of a stream show that it has got.
@@ -55,7 +63,8 @@ impl OldEpoch {
             archives.push(archive);
         }
         let went_back = source.went_back().await?;
-        Ok(Self { names, stores, archives, source, followers: Vec::new(), went_back })
+        let (followers, crew, outline) = Default::default();
+        Ok(Self { names, stores, archives, source, followers, went_back, workers: 1, crew, outline })
     }
 
     /// Makes a follower's store one more source of payments.
@@ -136,17 +145,22 @@ impl OldEpoch {
     pub(crate) async fn traces(&self) -> Result<BTreeMap<u32, Traces>> {
         let mut streams = BTreeMap::<u32, Traces>::new();
         for archive in &self.archives {
-            for shard in archive.stream_names().await? {
-                let Traces { position, watermark } = streams.entry(shard).or_default();
-                *position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1).max(*position);
+            let look = async |shard| {
+                let position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1);
                 match archive.idle_mark(shard).await {
-                    Ok(Some(mark)) => {
-                        (*position, *watermark) =
-                            (mark.at.position.max(*position), mark.watermark.max(*watermark))
-                    }
-                    Ok(None) | Err(Error::Damaged { .. }) => {}
-                    Err(error) => return Err(error.into()),
+                    Ok(Some(mark)) => Ok((shard, mark.at.position.max(position), mark.watermark)),
+                    Ok(None) | Err(Error::Damaged { .. }) => Ok((shard, position, 0)),
+                    Err(error) => Err(error),
                 }
+            };
+            let mut found =
+                stream::iter(archive.stream_names().await?).map(look).buffer_unordered(STREAMS_AT_ONCE);
+            while let Some((shard, position, watermark)) = found.try_next().await? {
+                let traces = streams.entry(shard).or_default();
+                *traces = Traces {
+                    position: traces.position.max(position),
+                    watermark: traces.watermark.max(watermark),
+                };
             }
         }
         Ok(streams)
@@ -171,9 +185,26 @@ impl OldEpoch {
         Ok((tails, ends))
     }
 
-    pub(crate) async fn unspent(&self, cut: u64, scratch: &Path) -> Result<Unspent> {
-        let _progress = step("Sorting the payments since the last export", "");
-        Ok(Unspent::at(&self.source, cut, scratch, Limits::default()).await?)
+    pub(crate) async fn crew(&self, scratch: &Path) -> Result<&Crew> {
+        let workers = Worker { count: self.workers, ..Worker::ALONE };
+        Ok(self.crew.get_or_try_init(|| Crew::new(&self.source, workers, scratch, Limits::default())).await?)
+    }
+
+    pub(crate) async fn outline(&self, cut: u64, scratch: &Path) -> Result<Outline> {
+        let mut last = self.outline.lock().await;
+        if let Some(outline) = last.as_ref().filter(|it| it.books().time == cut && !self.went_back) {
+            return Ok(outline.clone());
+        }
+        let _progress = step("Sorting the spends since the last export", "");
+        Ok(last.insert(self.crew(scratch).await?.shared_outline(cut).await?).clone())
+    }
+
+    /// Spares the new nodes from each reading every payment since the last export.
+    pub(crate) async fn publish_outline(&self, stores: Vec<Store>) -> Result<()> {
+        if let (Some(crew), Some(outline)) = (self.crew.get(), &*self.outline.lock().await) {
+            crew.publish(outline, stores).await?;
+        }
+        Ok(())
     }
 
     /// The highest expiry, at or below `cut`, below which every ID is sealed. A shard seals without gaps, so halving finds it.

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_archive::{Hole, StreamCursor, names};
-use tollgate_export::{LastIssuer, StreamEnd, show_time};
+use tollgate_export::{IdWindow, LastIssuer, StreamEnd, show_time};
 use tollgate_payment::{
     ArchivedCounts, Asset, Expiry, Input, Ledger, OrderTally, PaymentId, PublicKey, Rotation,
 };
@@ -158,7 +158,7 @@ impl Plan {
         let times = times.chain(orders.records.iter().filter_map(|it| Some(it.span?.until_us)));
         let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
 
-        let totals = old.unspent(cut, scratch).await?.totals();
+        let totals = old.outline(cut, scratch).await?.books().totals;
         let (ids_from, lifetime) = (old.sealed_below(cut).await?, totals.longest_lifetime.0);
         let mut plan = Self {
             ledger: Ledger { id: old.ledger(), issuer: choice.issuer },
@@ -194,7 +194,11 @@ impl Plan {
             stream => stream.watermark,
         });
         if !lost.is_empty() {
-            plan.visit_unsealed_ids(old, |id| _ = lost.remove(&id)).await?;
+            let _progress = step("Looking for the parents of the payments beyond the cut", "");
+            let (crew, ranges) =
+                (old.crew(scratch).await?, Vec::from_iter(plan.streams.iter().map(|it| it.held.range)));
+            lost =
+                crew.absent(lost.into_iter(), &ranges, plan.unsealed_ids(), cut).await?.into_iter().collect();
         }
         plan.unbacked = closure::unbacked(&survivors, &lost);
         plan.dropped = closure::orphans(&survivors, &lost);
@@ -257,20 +261,9 @@ impl Plan {
         self.streams.iter().filter_map(hole).collect()
     }
 
-    /// Visits the IDs at or below the cut that no sealed file is relied on for.
-    pub(crate) async fn visit_unsealed_ids(
-        &self,
-        old: &OldEpoch,
-        mut visit: impl FnMut(PaymentId),
-    ) -> Result<()> {
-        let progress = step("Reading the IDs that are not sealed yet", "payments");
-        let read = old.source.visit_payments(IdRange::ALL, self.ids_after + 1..=self.cut, |it| {
-            progress.inc(1);
-            if it.id.expiry().0 >= self.ids_from {
-                visit(it.id);
-            }
-        });
-        Ok(read.await.map(drop)?)
+    /// The IDs that no sealed file is relied on for.
+    pub(crate) fn unsealed_ids(&self) -> IdWindow {
+        IdWindow { after: self.ids_after, expiring_from: self.ids_from }
     }
 
     /// Who may mint in the restored ledger.

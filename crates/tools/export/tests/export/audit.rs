@@ -45,7 +45,8 @@ fn spend(coin: Input) -> Draft {
 async fn assert_all_find(mut model: Model, expected: Violation) {
     model.upload_all().await;
     assert_eq!(violation(audit(&model).await), expected);
-    assert_eq!(violation(audit_books(&model.source().await, model.folder.path(), SMALL).await), expected);
+    assert_eq!(violation(audit_books(&model.crew(1).await).await), expected);
+    assert_eq!(violation(audit_since(&model.crew(1).await, model.issuer.public(), None).await), expected);
     assert_eq!(violation(model.exporter().await.export_now().await), expected);
 }
 
@@ -431,7 +432,8 @@ async fn a_stored_export_of_version_4_has_the_coins_of_its_streams() {
         Source::open(vec![Store::directory(&folder.path().join("archive")).unwrap()], None).await.unwrap();
     let time = source.lowest_watermark().await.unwrap();
     fs::remove_dir_all(folder.path().join("archive/epochs/000000/streams")).unwrap();
-    let books = audit_books(&source, folder.path(), SMALL).await.unwrap();
+    let books =
+        audit_books(&Crew::new(&source, Worker::ALONE, folder.path(), SMALL).await.unwrap()).await.unwrap();
     assert_eq!(
         (books.time, books.totals.coins(), books.totals.unspent().to_string()),
         (time, 18, "7467".into())

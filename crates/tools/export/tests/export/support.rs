@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use tollgate_archive::*;
-use tollgate_export::{Exporter, Limits, Source, Tally, Unspent, Worker};
+use tollgate_export::{Crew, Exporter, Limits, Source, Tally, Unspent, Worker};
 use tollgate_payment::*;
 use tollgate_topology::{FineRange, IdRange};
 
@@ -222,6 +222,12 @@ impl Model {
 
     pub async fn exporter(&self) -> Exporter {
         Exporter::new(self.source().await, Worker::ALONE, SMALL)
+    }
+
+    /// It does not wait for workers that are absent.
+    pub async fn crew(&self, count: usize) -> Crew {
+        let workers = Worker { count, patience: std::time::Duration::ZERO, ..Worker::ALONE };
+        Crew::new(&self.source().await, workers, self.folder.path(), SMALL).await.unwrap()
     }
 
     pub fn segments(&self, store: usize) -> Vec<PathBuf> {

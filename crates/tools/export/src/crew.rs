@@ -1,0 +1,238 @@
+//! Those who read the archive for a restore or an audit: its own process, and any of the exporter's workers.
+//!
+//! Alone, the process writes only to its scratch folder. With workers, it is worker 0 of each [chore](crate::chore), and passes
+//! the work through `exports/`. It does the shares of any worker that is late or fails, and so meets every error itself.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tempfile::TempDir;
+use tokio::time::sleep;
+use tollgate_archive::Store;
+use tollgate_archive::exports::{CoinRow, Encoded, Folder, Stamp};
+use tollgate_payment::{Amount, Input, PaymentId, PublicKey};
+use tollgate_topology::IdRange;
+
+use crate::changes::{Step, write_run};
+use crate::chore::{Bench, Chore, Count, Share, Task, new_stamp};
+use crate::digest::DigestKey;
+use crate::manifest::{Manifest, Run};
+use crate::run::Sink;
+use crate::stores::Stores;
+use crate::tasks::spawn;
+use crate::{Error, IdWindow, Limits, Outline, Result, Source, Worker, tidy};
+
+/// A share sorts about this many coins at most, unless one range has more. That bounds its scratch folder.
+const SHARE_COINS: u64 = 1 << 25;
+const LOOK_FOR_SHARES_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Crew {
+    bench: Bench,
+    workers: usize,
+    patience: Duration,
+    stamp: Stamp,
+    /// It holds the commons of a crew of one.
+    _folder: Option<TempDir>,
+}
+
+impl Crew {
+    /// The process is the first of `workers`, whose number it ignores.
+    pub async fn new(source: &Source, workers: Worker, scratch: &Path, limits: Limits) -> Result<Self> {
+        let (commons, _folder) = match workers.count {
+            1 => Stores::scratch(source.ledger(), scratch)
+                .await
+                .map(|(stores, folder)| (stores, Some(folder)))?,
+            _ => (source.stores.clone(), None),
+        };
+        let bench = Bench { source: source.clone(), commons, scratch: scratch.into(), limits };
+        Ok(Self { bench, workers: workers.count, patience: workers.patience, stamp: new_stamp(), _folder })
+    }
+
+    pub(crate) fn source(&self) -> &Source {
+        &self.bench.source
+    }
+
+    /// The ledger at `time`, which must not be above the lowest watermark. It reads the payments since the last manifest.
+    pub async fn outline(&self, time: u64) -> Result<Outline> {
+        let source = self.source();
+        let mut outline = Outline::of(source.latest_manifest(time, &BTreeSet::new()).await?);
+        while let Some(step) = outline.next_step(source, time) {
+            let shares = self.run(Task::Spends { step: step.clone(), shares: self.shares_of(&step) }).await?;
+            step.apply(&mut outline.end, shares.into_iter().map(|it| it.changes).collect());
+            outline.steps.push(step);
+        }
+        Ok(outline)
+    }
+
+    /// Like [`Self::outline`], but crews with workers leave it in the stores for one another.
+    pub async fn shared_outline(&self, time: u64) -> Result<Outline> {
+        let source = self.source();
+        // After a start from a backup, salvage can add payments below a watermark.
+        if self.workers == 1 || source.went_back().await? {
+            return self.outline(time).await;
+        }
+        if let Some(outline) = Outline::published(source, source.epoch().number, time).await? {
+            return Ok(outline);
+        }
+        let outline = self.outline(time).await?;
+        self.publish_in(&source.stores, &outline).await.map(|()| outline)
+    }
+
+    /// Leaves one of this crew's outlines where the nodes of a restored cluster look for it.
+    pub async fn publish(&self, outline: &Outline, stores: Vec<Store>) -> Result<()> {
+        self.publish_in(&Stores::new(self.source().ledger(), stores), outline).await
+    }
+
+    async fn publish_in(&self, stores: &Stores, outline: &Outline) -> Result<()> {
+        if outline.steps.is_empty() {
+            return Ok(());
+        }
+        let names = BTreeSet::from_iter(outline.end.files().map(|it| it.name.clone()));
+        let (wanted, end) = ([(Folder::Coins, &names)], &outline.end.frontier);
+        let filled = stores.on_each(|archive| tidy::fill(&self.bench.commons, archive, &wanted)).await?;
+        match filled.into_iter().collect() {
+            // A reader can do without an outline.
+            Err(Error::Lost { .. }) => Ok(()),
+            Err(error) => Err(error),
+            Ok(()) => {
+                let file = Encoded::json(stores.ledger(), Outline::name(end.epoch, end.time), outline);
+                Ok(stores.write(&file).await?)
+            }
+        }
+    }
+
+    /// Reads every coin, and fails unless each spend has its coin. The coins of `spent` count as spent too. The `ranges` must
+    /// cover all IDs, in order.
+    pub async fn count(
+        &self,
+        outline: &Outline,
+        ranges: &[IdRange],
+        spent: Vec<Input>,
+        window: IdWindow,
+    ) -> Result<Vec<Count>> {
+        let spent = self.write(spent.into_iter().map(|coin| CoinRow::new(coin, true)).collect()).await?;
+        let counts = self.count_with(outline, ranges, spent.clone(), (Some(window), None)).await;
+        self.delete(&spent).await;
+        counts
+    }
+
+    pub(crate) async fn count_with(
+        &self,
+        outline: &Outline,
+        ranges: &[IdRange],
+        spent: Run,
+        (window, key): (Option<IdWindow>, Option<DigestKey>),
+    ) -> Result<Vec<Count>> {
+        let exported = outline.base.as_ref().map_or(0, |it| it.totals.coins_made);
+        let unsorted = outline.end.totals.coins_made.saturating_sub(exported);
+        let shares = self.group(ranges, (unsorted / SHARE_COINS) as usize).map(Vec::from).collect();
+        let task = Task::Count { outline: outline.clone().into(), shares, spent, window, key };
+        Ok(self.run(task).await?.into_iter().flat_map(|it| it.counts).collect())
+    }
+
+    /// Those of the `sought` IDs that are not in the window up to `time`.
+    pub async fn absent(
+        &self,
+        sought: impl Iterator<Item = PaymentId>,
+        ranges: &[IdRange],
+        window: IdWindow,
+        time: u64,
+    ) -> Result<Vec<PaymentId>> {
+        // Files of coins are what workers can read a range of.
+        let (owner, amount) = (PublicKey([0; 32]), Amount::new(1).expect("it is not zero"));
+        let rows = sought.map(|id| CoinRow::new(Input::new(id.coin(0), owner, amount), true));
+        let sought = self.write(rows.collect()).await?;
+        let span = |it: &[IdRange]| IdRange { first: it[0].first, last: it[it.len() - 1].last };
+        let shares = self.group(ranges, 0).map(span).collect();
+        let found = self.run(Task::Seek { sought: sought.clone(), shares, window, time }).await;
+        self.delete(&sought).await;
+        Ok(found?.into_iter().flat_map(|it| it.absent).collect())
+    }
+
+    /// Deletes the spends of an outline that is no longer needed.
+    pub(crate) async fn discard(&self, Outline { end: Manifest { changes, .. }, .. }: &Outline) {
+        self.delete(&changes.concat()).await
+    }
+
+    pub(crate) fn shares_of(&self, step: &Step) -> usize {
+        step.from.streams.len().min(self.workers * self.bench.limits.tasks)
+    }
+
+    /// Neighbours go together, since they may have had one stream.
+    fn group<'a>(&self, ranges: &'a [IdRange], least: usize) -> impl Iterator<Item = &'a [IdRange]> {
+        let shares = if self.workers == 1 { self.bench.limits.tasks } else { self.workers }
+            .max(least)
+            .min(ranges.len());
+        (0..shares).map(move |it| &ranges[it * ranges.len() / shares..(it + 1) * ranges.len() / shares])
+    }
+
+    async fn write(&self, mut rows: Vec<CoinRow>) -> Result<Run> {
+        let Bench { commons, limits, .. } = &self.bench;
+        write_run(&mut rows, &Sink { stores: commons.clone(), stamp: self.stamp, limits: *limits }).await
+    }
+
+    /// What is left, the exporter deletes after a week.
+    async fn delete(&self, run: &Run) {
+        let names = Vec::from_iter(run.iter().map(|it| it.name.clone()));
+        _ = self.bench.commons.on_each(|archive| archive.exports().delete(Folder::Coins, &names)).await;
+    }
+
+    /// The results, in the order of the shares.
+    pub(crate) async fn run(&self, task: Task) -> Result<Vec<Share>> {
+        let (source, name) = (self.source(), format!("{}-{:016x}", self.stamp, rand::random::<u64>()));
+        let chore = Arc::new(Chore { name, epoch: source.epoch().number, workers: self.workers, task });
+        if self.workers == 1 {
+            let work = |share| spawn(chore.clone().do_share(self.bench.clone(), share));
+            return stream::iter(0..chore.shares())
+                .map(work)
+                .buffered(self.bench.limits.tasks)
+                .try_collect()
+                .await;
+        }
+        source.stores.write(&Encoded::json(source.ledger(), chore.file(), &*chore)).await?;
+        let results = self.share_out(&chore).await;
+        for folder in [Folder::Work, Folder::Chores] {
+            _ = tidy::delete(source, folder, |name| name.contains(&chore.name)).await;
+        }
+        results
+    }
+
+    async fn share_out(&self, chore: &Arc<Chore>) -> Result<Vec<Share>> {
+        let (source, began) = (self.source(), Instant::now());
+        let left = async || {
+            let done = source.stores.list(Folder::Chores).await?;
+            Result::<Vec<_>>::Ok(
+                (0..chore.shares()).filter(|it| !done.contains(&chore.share_file(*it))).collect(),
+            )
+        };
+        chore.work_on(&self.bench, chore.shares_of(0)).await?;
+        // The others may have smaller machines, so it waits for as long as results keep coming.
+        let (patience, mut late) = (began.elapsed().max(self.patience), left().await?);
+        let mut deadline = Instant::now() + patience;
+        while !late.is_empty() && Instant::now() < deadline {
+            sleep(LOOK_FOR_SHARES_EVERY).await;
+            if std::mem::replace(&mut late, left().await?).len() > late.len() {
+                deadline = Instant::now() + patience;
+            }
+        }
+        if !late.is_empty() {
+            let workers = BTreeSet::from_iter(late.iter().map(|share| share % self.workers));
+            tracing::warn!("workers {workers:?} are late, so this process does their shares");
+            late.reverse();
+            chore.work_on(&self.bench, late).await?;
+        }
+        let read = |share| {
+            let (chore, bench) = (chore.clone(), self.bench.clone());
+            spawn(async move {
+                match bench.source.read_json(&chore.share_file(share)).await? {
+                    Some(result) => Ok(result),
+                    None => chore.do_share(bench, share).await,
+                }
+            })
+        };
+        stream::iter(0..chore.shares()).map(read).buffered(self.bench.limits.tasks).try_collect().await
+    }
+}
