@@ -121,3 +121,5 @@ We wrote each down before borrowing its cluster.
 6. In turns with deabbc1e, what does the finished build gain on 63 machines? Does it get through twice its capacity, a frozen zone and a slow tenth? We then asked, on the same machines, whether the grid of 18 teams had made it worse.
 7. At the target's load for each machine, on 63, what do leaders and followers spend with a zone down, and to whom do their packets go? What happens in the seconds after the zone is killed, or frozen?
 8. Which phases and length of the beat let a commit pass with the fewest waits? Does a leader that grants credit until it is busier carry more with a zone down?
+9. With zones 25 ms apart, what does a preferred zone for the leaders gain, and what does the loss of that zone cost?
+10. With the present shards and stores that keep up, what does the full ledger carry, with every zone up and with one down? How long does it take to serve again after every process is killed, and to repair a lost machine?
