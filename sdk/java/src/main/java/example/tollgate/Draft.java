@@ -26,6 +26,8 @@ public record Draft(
   static final String NO_KEY = "0".repeat(32);
   // A larger payout is scattered, so that it does not crowd one shard.
   private static final int MAX_OUTPUTS_THAT_FOLLOW = 8;
+  // So is one payment in this many, so that money from one mint spreads over the shards.
+  private static final int SCATTER_ONE_IN = 16;
   // A larger nonce marks a wallet's receipt.
   private static final long NONCE_BOUND = 1L << 40;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -76,8 +78,9 @@ public record Draft(
   }
 
   private static Draft spend(Kind kind, List<Coin> inputs, List<Output> outputs, Instant expiry) {
-    Placement placement =
-        outputs.size() > MAX_OUTPUTS_THAT_FOLLOW ? Placement.SCATTER : Placement.FOLLOW;
+    boolean scatters =
+        outputs.size() > MAX_OUTPUTS_THAT_FOLLOW || RANDOM.nextInt(SCATTER_ONE_IN) == 0;
+    Placement placement = scatters ? Placement.SCATTER : Placement.FOLLOW;
     return new Draft(
         kind, placement, RANDOM.nextLong(NONCE_BOUND), expiry, inputs, outputs, "", NO_KEY);
   }

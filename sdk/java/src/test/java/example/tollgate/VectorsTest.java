@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +73,17 @@ final class VectorsTest {
       assertEquals(Json.text(v, "code"), rejection.code(), name);
       assertEquals(v.path("input").asInt(-1), rejection.input(), name);
     }
+  }
+
+  @Test
+  void aFewTransfersScatter() {
+    Coin coin = new Coin(CoinId.parse("ab".repeat(32) + ":0"), new Output(Vectors.ISSUER, 1));
+    long scattered =
+        Stream.generate(() -> Draft.transfer(List.of(coin), List.of(coin.output()), Instant.EPOCH))
+            .limit(16_000)
+            .filter(it -> it.placement() == Draft.Placement.SCATTER)
+            .count();
+    assertEquals(1000, (double) scattered, 400);
   }
 
   @Test
