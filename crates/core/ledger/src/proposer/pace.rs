@@ -13,6 +13,9 @@ const DELAYS_PER_WRITE: u32 = 3;
 /// It waits for the mark that is under way and then for its own, and each of those for two syncs.
 const WITNESS_DELAYS_PER_WRITE: u32 = 4;
 
+/// By [`write_time`], which goes by the slowest answers, and on such a log is three times the mean.
+const SLOWEST_WRITE_OF_THREE: Duration = Duration::from_millis(4800);
+
 /// About how long a write takes with no queue, on a node and with witnesses that are this slow.
 pub fn write_time(own_delay: Duration, witness_delay: Duration) -> Duration {
     DELAYS_PER_WRITE * own_delay + WITNESS_DELAYS_PER_WRITE * witness_delay
@@ -23,7 +26,8 @@ pub(super) struct LogPace {
     /// Since when writes have been queued and no entry has been applied.
     stalled_since: Option<Now>,
     slow_until: Now,
-    is_on_slow_node: bool,
+    /// How long a write takes with no queue.
+    write_time: Duration,
 }
 
 impl LogPace {
@@ -35,11 +39,16 @@ impl LogPace {
     }
 
     pub fn set_write_time(&mut self, write_time: Duration) {
-        self.is_on_slow_node = write_time > VERY_SLOW_WRITE;
+        self.write_time = write_time;
     }
 
     pub fn is_slow(&self, now: Now) -> bool {
-        self.is_on_slow_node || now < self.slow_until
+        self.write_time > VERY_SLOW_WRITE || now < self.slow_until
+    }
+
+    /// Whether a claim that is overdue can last for three more writes, and still end in time.
+    pub fn has_time_for_three_writes(&self) -> bool {
+        self.write_time <= SLOWEST_WRITE_OF_THREE
     }
 
     pub fn note_applied(&mut self) {
