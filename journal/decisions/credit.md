@@ -1,7 +1,7 @@
 # Credit from busy leaders
 
-- **Decision:** A leader says in its replies whether its lane is busy. If it is and its writes are late, each validator keeps only about 100 ms of that shard's work open. The rest waits in lines, or in the fair queue if most shards are full.
-- **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 225 ms at the median and 550 ms at p99, in the simulator, so the aim of 300 ms is missed.
+- **Decision:** A leader says in its replies whether its lane is busy. If it is and its writes are late, each validator keeps only about 130 ms of that shard's work open, or 280 if few shards are so. The rest waits in lines, or in the fair queue if most shards are full.
+- **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 270 ms at the median and 800 ms at p99, in the simulator, so the aim of 300 ms is missed.
 - **Key figure:** In the simulator, three teams that were offered twice their capacity accepted 97% of it. Before, they fell to nothing at 120%, or at 90% once a leader was killed.
 - **What lost:** Judging by the leader's word alone, judging by delay alone, one window for the whole node, and credit that the leader counts out.
 
@@ -60,6 +60,36 @@ On 63 machines at 500,000 a second, one run of 52790ed1 accepted all, with a p50
 | a whole one; 100; 50; 400; 600 | 424 | 380 |
 | no write ever counts as queued | 582 | it collapses |
 
+## Credit that held leaders back
+
+With a zone down on 63 machines, two million requests were told `overloaded` while the leaders' machines were only 1.2 of two cores busy. Their lanes were in turns for about 62% of the time, which was the threshold.
+So credit had become a governor: whenever writes took over about 90 ms for any reason, such as a starved follower, it held the leader to 60%.
+
+The simulator could not show that, since its late writes were all due to queues. A turn may now have a fixed cost, as on a starved machine or with hundreds of shards. These are single runs of four seconds.
+Cells give the accepted share of the capacity in the last two, and the p50 in ms. Each row adds to those above it, and 3a2053d9 has the switches.
+
+| | one leader's turns take 15 ms more, offered 70% | every leader's take 8 ms more, offered 70% | offered 200% |
+| --- | --- | --- | --- |
+| Before | 40, 40 | 36, 270 | 99, 190 |
+| Busy from 80% | 41, 40 | 40, 224 | 98, 224 |
+| A quiet Claim counts as two writes, and a span covers a write unless the leader is busy | 39, 40 | 34, 280 | 99, 190 |
+| 200 ms more queueing while few shards are pressed | 68, 264 | 34, 280 | 99, 200 |
+| 100 ms of queueing, and 150 more for few | 68, 264 | 70, 284 | 101, 338 |
+| **Signatures stop when lines outnumber the shards with time to spare** | **68, 264** | **70, 284** | **100, 266** |
+
+The target of queueing is what counts. A leader whose turn has a fixed cost F does about 1 − 4F/L of its best with writes of L, so a short target loses goodput, and its payments then wait as long in line.
+The first column's p50 rose because the payments that need the starved team are now served, and not refused. The price is that a true overload's p50 is 266 ms and not 190.
+
+The second and third rows gained nothing here, and are kept for what the real machines showed. There, a threshold of 88% alone had 1,953 refusals and a p99 of 516 ms with a zone killed, where the run before had 2 million and 4,293.
+But a control in a quieter minute did as well, so that shows no gain. Offered 1.1 million a second, they accepted 608,000 with it and 562,000 without, once each.
+
+These lost. With random stalls, runs differ by a tenth, so we trust only the large differences.
+
+- A threshold of 88% let the span grow to its longest whenever a leader paused. With hops of 20 ms and twice the load, it accepted 81%, against 95%.
+- A span of at least 0.6 of a late write took the overload's p50 past 300 ms.
+- Stopping signatures once a quarter of the shards have lines let one slow team halve everybody's goodput.
+- Shorter lines changed nothing.
+
 ## The options
 
 - **The leader's word alone,** as in TCP's explicit congestion notice: the span shrinks while the leader is saturated. It needs a high threshold, or it holds distant zones at that share. But a lane on a two-core machine is full at about 60%, since the network needs the same cores.
@@ -89,9 +119,11 @@ On 63 machines at 500,000 a second, one run of 52790ed1 accepted all, with a p50
 
 - **Busy** is a mean over 100 ms of the time by the clock that the lane's thread spends in turns.
 - **The usual write** is the mean over all shards. It falls freely, and rises by at most 10 ms a tick, and only if under a quarter of the replies come from busy leaders.
-  Writes have **queued** if their mean exceeds by 50 ms both five quarters of that and what the node's own disk and witnesses would need.
-- **The span** begins at 200 ms for a busy leader, and at 600 ms after three slow periods of 200 ms. It about halves in 200 ms while writes queue, and about doubles in 400 ms otherwise, up to 600 ms.
+  Writes are **late** if their mean exceeds by 100 ms both five quarters of that and what the node's own disk and witnesses would need. A quiet Claim counts for half its time.
+- A shard is **pressed** if its leader is busy, and its writes are late or have lately waited for credit. Late writes have **queued**, but while under half of the shards are pressed only if they take 150 ms more.
+- **The span** begins at 200 ms for a busy leader, and at 600 ms after three slow periods of 200 ms. It about halves in 200 ms while writes queue, and about doubles in 400 ms otherwise, up to 600 ms. It is at least half of a write that has queued, and 1.1 writes while the leader is not busy.
 - **The limit** is the rate of replies times the span, plus its root and 1 for a busy leader, or plus 2 to 32 for a slow shard. It does not fall while writes are quick. A gap in the replies counts as 200 ms at most, since slow disks answer in bursts.
   If the limit is used up by payments that never reach the shard, it grows by half at each tick. It ends a second after it was last used up or needed.
+- **Signatures stop** while lines wait for busy leaders at more shards than are not pressed, or at over half.
 - **A line** is short once its limit has been used up for 1.2 s longer than it has not. Each client may always have four payments in it.
 - **A blind copy** is one that only a timer calls for. A shard gets 32 a second, and four more for each reply to a call that was copied. Parked calls do not count. A status query goes to a shard's members after 1 s, and not 200 ms, while its leader is busy and answering.

@@ -6,8 +6,9 @@ use std::{ops::Range, time::Duration};
 
 /// The share of the time that is spent in turns is a mean over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
-/// A lane on a small machine may have no more than this, since the network needs the same cores.
-const BUSY_SHARE: f32 = 0.6;
+/// Credit holds a leader to about this share while its writes are late for any reason. A lane on a small machine has nearly two thirds
+/// of its time in turns at half its capacity, and may never have all of it, since the network needs the same cores.
+const BUSY_SHARE: f32 = 0.8;
 
 #[derive(Default, Clone, Copy)]
 pub struct Busyness {

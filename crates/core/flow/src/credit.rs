@@ -7,6 +7,7 @@
 //! | --- | --- | --- |
 //! | take their [usual time](UsualWrite) | | grows, and the limit soon ends |
 //! | take longer | is [busy](crate::Busyness) | shrinks until they no longer do |
+//! | take longer | is not busy | covers a write, so that the limit does not fall |
 //! | are slow | is not busy | is long |
 
 use std::time::Duration;
@@ -23,8 +24,14 @@ const EMPTY_PERIODS: u32 = 10;
 /// A limit stays for this long after it was last needed. The limit is what ends the queue, so a quick shard is no sign that it can go.
 const LIMIT_LINGERS: Duration = Duration::from_secs(1);
 
-/// A write may wait this long for a busy leader. A payment makes two in a row, and is to be answered within 300 ms.
-const QUEUEING: Duration = Duration::from_millis(50);
+/// A write may wait this long for a busy leader. A payment makes two in a row, and is to be answered within 300 ms. Any less costs
+/// goodput, since a turn's fixed work is then spread over fewer writes.
+const QUEUEING: Duration = Duration::from_millis(100);
+/// While most leaders have time to spare, it may wait so much longer. A starved leader does its share only in long turns, and what it
+/// leaves would wait for seconds.
+const FURTHER_QUEUEING: Duration = Duration::from_millis(150);
+/// Unless its leader is busy, a span is at least this many times what a write takes.
+const SPAN_PER_WRITE: f32 = 1.1;
 /// A busy leader's first late writes may be due to a pause, so the span begins long enough to hold little back.
 const FIRST_SPAN: Duration = Duration::from_millis(200);
 /// Timers for lost messages must not fire on this much work. It must be well over what a write takes with no queue, or the limit
@@ -117,6 +124,9 @@ pub struct UsualWrite {
     /// Since the last tick: all replies, and how many of them came from busy leaders.
     replies: Replies,
     from_busy: usize,
+    /// Since the last tick: the shards that have replied, and how many of them were pressed.
+    shards: (u32, u32),
+    pressed_share: f32,
     /// Until then the cluster counts as loaded, since some leader has been busy.
     loaded_until: Duration,
 }
@@ -125,6 +135,9 @@ impl UsualWrite {
     /// Call it after every shard's [`Credit::tick`].
     pub fn tick(&mut self) {
         let (replies, from_busy) = (std::mem::take(&mut self.replies), std::mem::take(&mut self.from_busy));
+        if let (all @ 1.., pressed) = std::mem::take(&mut self.shards) {
+            self.pressed_share += (pressed as f32 / all as f32 - self.pressed_share) / 2.0;
+        }
         let Some(mean) = replies.mean_write() else { return };
         if mean < self.time {
             self.time -= (self.time - mean) * replies.writes.min(64) / 256;
@@ -133,9 +146,19 @@ impl UsualWrite {
         }
     }
 
-    /// A write that takes longer has queued.
+    /// The share of the shards that are **pressed**, over the last few ticks: the leader is busy, and writes are late or wait for credit.
+    pub fn pressed_share(&self) -> f32 {
+        self.pressed_share
+    }
+
+    /// A write that takes longer is late.
     fn longest(&self) -> Duration {
         self.local.max(self.time * 5 / 4) + QUEUEING
+    }
+
+    /// A write that takes longer has queued, if its leader is busy.
+    fn tolerated(&self) -> Duration {
+        self.longest() + if self.pressed_share < 0.5 { FURTHER_QUEUEING } else { Duration::ZERO }
     }
 }
 
@@ -236,7 +259,10 @@ impl Credit {
         self.rate = (kept * self.rate.0 + replies.count as f32, kept * self.rate.1 + gap.as_secs_f32());
         let per_s = self.rate.0 / self.rate.1.max(1e-3);
 
-        let has_queued = is_busy && replies.mean_write() > Some(usual.longest());
+        let write = replies.mean_write().unwrap_or_default();
+        let is_pressed = is_busy && (write > usual.longest() || self.is_wanted());
+        usual.shards = (usual.shards.0 + 1, usual.shards.1 + u32::from(is_pressed));
+        let has_queued = is_busy && write > usual.tolerated();
         let is_slow = self.periods.slow == SLOW_PERIODS;
         let Some(window) = &mut self.window else {
             let (span, cause) =
@@ -248,11 +274,12 @@ impl Credit {
         window.span = match has_queued {
             true => window
                 .span
-                .min(FIRST_SPAN.max(usual.longest()))
+                .min(FIRST_SPAN.max(usual.tolerated()))
                 .div_f32(1.0 + gap.div_duration_f32(SPAN_HALVED_IN)),
             false => window.span.mul_f32(1.0 + gap.div_duration_f32(SPAN_DOUBLED_IN)),
         }
-        .max(usual.longest() / 2)
+        .max(usual.tolerated() / 2)
+        .max(if is_busy { Duration::ZERO } else { write.mul_f32(SPAN_PER_WRITE) })
         .min(LONGEST_SPAN);
         let earned = per_s * window.span.as_secs_f32();
         if has_queued || is_slow {

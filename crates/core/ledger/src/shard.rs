@@ -8,7 +8,9 @@ use tollgate_multiraft::disk::{Author, Authors, History};
 use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER, TIME_TO_TAKE_OVER};
+use tollgate_topology::timeouts::{
+    CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER, TIME_TO_TAKE_OVER,
+};
 use tollgate_topology::{ClientId, IdRange, Incarnation, NodeId, Now};
 
 use crate::Divergence;
@@ -395,7 +397,10 @@ impl<H: History> Shard<H> {
             let (coin, payment) = (claim.coin, claim.holder);
             oldest = oldest.max(age);
             // This is safe from however old a state, since the home decides, and its decision on a ticket is final.
-            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER && !claim.is_newcomer(now, ticket, TIME_TO_TAKE_OVER) {
+            if may_step_in
+                && age >= FOLLOWER_RESOLVES_AFTER
+                && !claim.is_newcomer(now, ticket, TIME_TO_TAKE_OVER)
+            {
                 self.next_resolve_as_follower = now + FOLLOWER_RESOLVE_INTERVAL;
                 stale.push(StaleTicket { coin, payment, ticket });
             }

@@ -87,11 +87,12 @@ impl Lines {
         departures
     }
 
-    /// Whether payments wait for most shards, because those have busy leaders. One slow shard or team never makes that so.
+    /// Whether payments wait for the busy leaders of more shards than have time to spare. One slow shard or team never makes that so.
     pub fn are_general<T: Copy>(&self, shards: &ShardClient<T>) -> bool {
-        let half = shards.map().routes().len() / 2;
+        let all = shards.map().routes().len();
+        let with_time = (all - (all as f32 * shards.usual_write.pressed_share()) as usize).min(all / 2);
         let is_pressed = |first: &&u32| cause_at(**first, shards) == Cause::Pressure;
-        self.by_shard.len() > half && self.by_shard.keys().filter(is_pressed).count() > half
+        self.by_shard.len() > with_time && self.by_shard.keys().filter(is_pressed).count() > with_time
     }
 
     /// Takes out the payments that have waited too long, and returns their tags.

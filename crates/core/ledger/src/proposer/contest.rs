@@ -342,7 +342,8 @@ impl Proposer {
     /// waited for the Abort and the Release, it would need four. The claim then lasts for three writes and not two, so only one copy may.
     fn may_take_over(&self, pending: &PendingWrite, claim: &Claim) -> bool {
         let age = claim.age(pending.arrived);
-        let is_idle_founder = |it: &SlowedTicket| it.joined.is_zero() && age >= it.renewed + self.tuning.resolve_awaited_after;
+        let is_idle_founder =
+            |it: &SlowedTicket| it.joined.is_zero() && age >= it.renewed + self.tuning.resolve_awaited_after;
         payment_of(&pending.write) == Some(claim.holder)
             && self.pace.is_slow(pending.arrived)
             && self.pace.has_time_for_three_writes()

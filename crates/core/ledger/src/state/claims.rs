@@ -67,7 +67,14 @@ impl Claims {
     /// Returns whether the claim is new.
     #[inline]
     pub fn add(&mut self, &ClaimStep { payment: holder, ticket, coin, tag, amount }: &ClaimStep) -> bool {
-        let new = || Claim { coin, amount, holder, tickets: SmallVec::from_buf([ticket]), seen_ns: u64::MAX, joined_ms: 0 };
+        let new = || Claim {
+            coin,
+            amount,
+            holder,
+            tickets: SmallVec::from_buf([ticket]),
+            seen_ns: u64::MAX,
+            joined_ms: 0,
+        };
         let (claim, is_new) = self.0.find_or_insert(tag, new);
         if !is_new {
             assert_eq!((claim.holder, claim.coin), (holder, coin), "a coin was claimed for two payments");

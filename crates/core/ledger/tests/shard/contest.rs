@@ -463,7 +463,8 @@ fn beside_an_abandoned_claim() -> (TestLeader, Payment) {
 }
 
 fn take_over(leader: &mut TestLeader, payment: &Payment, time_us: u64) -> bool {
-    let call = leader.send_with(claim(payment, time_us), Waiting { is_slowed: true, ..after_dry_run(time_us) });
+    let call =
+        leader.send_with(claim(payment, time_us), Waiting { is_slowed: true, ..after_dry_run(time_us) });
     leader.wait(100);
     leader.shard.begin_turn();
     leader.round();

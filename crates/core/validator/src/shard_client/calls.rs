@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
@@ -94,6 +95,12 @@ impl RequestKind {
             Op::Write(_) | Op::Offer(_) => Self::Write,
             _ => Self::Unlogged,
         }
+    }
+
+    /// About how long the shard took, if the call took this long. A quiet Claim's time includes its payment's Commit, or a wait for that.
+    #[inline]
+    pub fn write_time(self, call: Duration) -> Duration {
+        if self == Self::QuietClaim { call / 2 } else { call }
     }
 }
 

@@ -254,7 +254,7 @@ impl<T: Copy> ShardClient<T> {
         if let Some(BatchedCall { request, to: (_, group), .. }) = self.calls.take_batched(call) {
             let (sent, period) =
                 (self.batches.sent(request), &mut self.quiet_claims[self.map.position(group.first())]);
-            period.count(Some(now - sent));
+            period.count(Some(RequestKind::QuietClaim.write_time(now - sent)));
             period.reach(sent);
         } else if self.calls.purpose(call).is_some() {
             self.calls.remove_single(call);
@@ -344,7 +344,7 @@ impl<T: Copy> ShardClient<T> {
     ) {
         let logged = kind != RequestKind::Unlogged
             && matches!(reply, ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted);
-        self.replies.count(owed_since.filter(|_| logged).map(|since| now - since));
+        self.replies.count(owed_since.filter(|_| logged).map(|since| kind.write_time(now - since)));
         if let Some(sent) = sent.filter(|_| logged) {
             self.replies.reach(sent);
         }

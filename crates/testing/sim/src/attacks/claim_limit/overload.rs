@@ -256,6 +256,23 @@ fn a_team_at_a_quarter_of_the_speed_does_not_hold_up_the_others_payments() {
     });
 }
 
+/// Such a leader is always busy, and its writes are late with no queue. It can do its share only if its turns may grow long.
+#[test]
+fn leaders_whose_turns_have_a_high_fixed_cost_are_given_all_their_work() {
+    for (leaders, overhead_ms) in [(1, 15), (3, 8)] {
+        run(1, 4 * CAPACITY, |script, load| {
+            load.offer(script, 60, 1);
+            for server in servers(script, true).into_iter().take(leaders) {
+                let process = script.world.servers[server].process.as_mut().expect("it runs");
+                process.threads[0].processor.overhead = Duration::from_millis(overhead_ms);
+            }
+            load.offer(script, 70, 2);
+            let seconds = load.offer(script, 70, 2);
+            assert!(load.goodput(seconds) >= 65 && load.seconds.iter().all(|it| it.refused == 0));
+        });
+    }
+}
+
 /// The checkers judge every answer, and `offer` the claims' ages. The machines are so many times slower than usual.
 fn play_random_faults(seed: u64, slower: u32) {
     let scaled = |percent: usize| percent * 10 / slower as usize;
