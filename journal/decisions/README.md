@@ -156,6 +156,7 @@
 - [Elections on slow disks](slow-elections.md)
 - [Rivals that were slow in a healthy cluster](slow-rivals.md)
 - [One measure of slowness, taken by the node itself](slowness.md)
+- [Small clients: shares, prices and fewer packets](small-clients.md)
 - [Small files and power cuts](small-files.md)
 - [A split that waits only for the local disk](splits.md)
 - [Holding payments until they are archived](spool.md)

@@ -88,9 +88,9 @@ follow these rules. No answer depends on them, so a client that sends a few paym
 SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.rs).
 
 1. **Use a few endpoints.** Draw three at random from your list, from different zones if you know them. Both SDKs read a zone from the end of a
-   URL, as in `https://pay.example.com:7400#east`. Unless you route, every 10 s set the slowest aside for 30 s if it is twice as slow as the quickest. One time in six, do so anyway,
+   URL, as in `https://pay.example.com:7400#east`. Unless you route or are [light](small-clients.md#in-detail), every 10 s set the slowest aside for 30 s if it is twice as slow as the quickest. One time in six, do so anyway,
    in case all three are slow.
-2. **Give each batch to the endpoint with the least latency times open requests.** Count 256 more requests than are open, so that a light client keeps to one endpoint. Average the latency over the last 100 ms of final answers, and add four times
+2. **Give each batch to the endpoint with the least latency times open requests,** unless you are light. Count 256 more requests than are open. Average the latency over the last 100 ms of final answers, and add four times
    the node's `slowness_us`. Forget it over a few seconds, so that an endpoint that was slow is tried again. A refusal is quick, so never count it as
    latency. After a refusal with `elsewhere`, make that endpoint the last choice for half a second.
 3. **Keep a window for each endpoint,** and hold the other requests yourself, in order. Look-ups have a window of their own, and never wait behind payments.

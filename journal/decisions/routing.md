@@ -75,6 +75,8 @@ stayed near 1.04 s in most runs when that became quicker, which points to the va
 
 ## Teams with one leader
 
+[A slow door is relieved, and a leader states a price](small-clients.md#in-detail), by later rules than these.
+
 A leader that has three nodes' shards should check no signatures. So a team's *doors* are its followers, and a node that is a team by itself is its own door.
 The rest of the rule stayed, with teams in the place of nodes. The tables above are of clusters in which every node leads.
 

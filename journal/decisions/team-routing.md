@@ -90,7 +90,7 @@ A link to a team now needs half the rate, for up to 100 teams. That change was n
 A client keeps one link to each team. If that follower fails, or states clearly more slowness than most, the team's other follower stands in. Clients move over 1.5 s on average, so that it can say when it is full.
 A leader whose lane is crowded takes clients only as a last resort. A link that answers nothing for a second, while most others do, is given up, since a node that is cut off from its peers still gives signs of life.
 
-**That is not enough.** At 500,000 a second, the slowest 1% of payments spend two thirds of their time in the follower that took them. Followers are then nearly full, so a stand-in with twice the load may do more harm than spreading it over other teams.
+**That is not enough.** At 500,000 a second, the slowest 1% of payments spend two thirds of their time in the follower that took them. Followers are then nearly full, so a stand-in with twice the load may do more harm than spreading it over other teams. [Clients now do that too](small-clients.md).
 
 ## Wrong guesses
 

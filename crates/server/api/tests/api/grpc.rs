@@ -129,6 +129,23 @@ async fn a_malformed_or_oversized_batch_ends_its_stream_and_reaches_nobody() {
 }
 
 #[tokio::test]
+async fn a_question_for_the_slowness_gets_an_empty_batch_and_a_flood_of_them_gets_few() {
+    let mut api = TestServer::open().await;
+    let (mut grpc, began) = (TollgateClient::new(channel(&api).await), std::time::Instant::now());
+    for (asks_slowness, least) in [(false, 0), (true, 1)] {
+        let batches = vec![v1::Questions { asks_slowness, ..Default::default() }; 1000];
+        let mut answers = grpc.ask(authorized(futures::stream::iter(batches))).await.unwrap().into_inner();
+        let mut count = 0;
+        while let Some(batch) = answers.message().await.unwrap() {
+            assert!(batch.groups.is_empty());
+            count += 1;
+        }
+        assert!((least..=least * (1 + began.elapsed().as_millis() / 50)).contains(&count), "{count}");
+    }
+    assert!(api.hears_nothing().await);
+}
+
+#[tokio::test]
 async fn a_bad_credential_opens_nothing() {
     let api = TestServer::open().await;
     let anonymous = Connection::open(&api.endpoint()).await.unwrap();

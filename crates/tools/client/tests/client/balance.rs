@@ -28,6 +28,26 @@ async fn a_node_that_refuses_at_once_gets_little_and_its_delay_does_not_apply_to
     assert!(asked(&full_node) < 5000, "{}", asked(&full_node));
 }
 
+/// It has three links, so that node may not be among them.
+#[tokio::test]
+async fn a_light_client_finds_the_one_node_that_is_not_slow_and_keeps_to_it() {
+    let cluster = StubCluster::default();
+    let (endpoints, nodes): (Vec<_>, Vec<_>) =
+        join_all((0..4).map(|_| cluster.node(|_| StubAction::Answer))).await.into_iter().unzip();
+    let (client, began) = (Client::new(endpoints).unwrap(), Instant::now());
+    for quick in [0, 1] {
+        (0..nodes.len()).for_each(|it| *nodes[it].slowness_us.lock() = if it == quick { 0 } else { 400_000 });
+        let mut rounds_there = 0;
+        while rounds_there < 20 {
+            assert!(began.elapsed() < Duration::from_secs(120));
+            let before = asked(&nodes[quick]);
+            try_join_all((0..30).map(|number| client.status(unknown(number)))).await.unwrap();
+            rounds_there = if asked(&nodes[quick]) == before + 30 { rounds_there + 1 } else { 0 };
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_backlog_is_held_in_the_client_while_the_cluster_refuses() {
     let is_full = Arc::new(AtomicBool::new(true));

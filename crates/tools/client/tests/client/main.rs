@@ -168,6 +168,7 @@ struct StubNode {
     ledger_state: Arc<Mutex<StubLedger>>,
     script: StubScript,
     batch_sizes: Mutex<Vec<usize>>,
+    slowness_us: Mutex<u32>,
 }
 
 impl Service for StubNode {
@@ -177,6 +178,10 @@ impl Service for StubNode {
 
     fn leaders(&self) -> tollgate_api::Leaders {
         self.ledger_state.lock().leaders.clone()
+    }
+
+    fn slowness_us(&self) -> u32 {
+        *self.slowness_us.lock()
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
@@ -234,6 +239,7 @@ impl StubCluster {
             ledger_state: self.0.clone(),
             script: Box::new(script),
             batch_sizes: Mutex::default(),
+            slowness_us: Mutex::default(),
         });
         tokio::spawn(ApiServer::new(node.clone()).serve(listener, std::future::pending()));
         (endpoint, node)
