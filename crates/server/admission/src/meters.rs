@@ -36,8 +36,6 @@ pub struct Meters {
     pub is_starved: AtomicBool,
     /// Whether it has so much CPU to spare that nothing waits for a larger batch.
     pub is_in_haste: AtomicBool,
-    /// For how long its clients should gather a small batch.
-    pub gather_us: AtomicU32,
     /// Whether it leads a team, whose other members can take its clients.
     pub has_followers: AtomicBool,
     /// Whether it is far behind its team's leader, and needs its processors for that.

@@ -24,7 +24,7 @@ use tollgate_witness::{ClusterId, WitnessClient};
 
 use crate::config::{NodeConfig, Threads};
 use crate::confirmation::Confirmation;
-use crate::lanes::{self, LaneShared, Lanes};
+use crate::lanes::{self, LaneShared, Lanes, Responses};
 use crate::limits::{self, MemoryLimit};
 use crate::partners::PartnerCheck;
 use crate::peer_views::{self, PeerViews};
@@ -285,7 +285,7 @@ impl<'a> Parts<'a> {
             cores: threads.cores,
             data_dir: config.data_dir.clone(),
             lanes: self.lanes.clone(),
-            responses: Default::default(),
+            responses: Responses::new(self.meters.clone()),
             view: self.view.clone(),
             mesh: self.mesh.clone(),
             witnesses: self.witnesses.clone(),

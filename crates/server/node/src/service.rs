@@ -1,7 +1,7 @@
 //! The node, as the public API sees it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
@@ -128,7 +128,7 @@ impl Service for PublicService {
     }
 
     fn gather_us(&self) -> u32 {
-        self.admission.meters().gather_us.load(Relaxed)
+        steering::pause(self.admission.meters(), Instant::now()).as_micros() as u32
     }
 
     fn is_alive(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What a node tells clients, so that they choose their endpoints well: the teams for those that route, and its slowness for all.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tollgate_admission::Meters;
 use tollgate_api::{LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
@@ -17,6 +17,10 @@ const LANE_WAITS: u32 = 4;
 const OF_A_CROWDED_LEADER_US: u32 = 3_000;
 /// Clients count four times the slowness, and a request waits in the queue only once.
 const QUEUE_ONE_IN: u32 = 4;
+/// Requests wait this long for a batch of signatures even on a node that keeps up.
+const USUAL_QUEUE: Duration = Duration::from_millis(2);
+const PAUSE_PER_QUEUE: u32 = 3;
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 fn teams(view: &View) -> Teams {
     Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id))
@@ -31,7 +35,9 @@ pub fn leaders(view: &View) -> Leaders {
         first_prefix: route.range.first,
         url: route.serving_node().map(url).unwrap_or_default(),
     };
-    let grid = teams(view).squared();
+    // Nodes that share the leading are squared even if they link directly, so that a client can do with a few links.
+    let grid = teams(view);
+    let grid = if grid.has_followers() { grid } else { grid.squared() };
     Leaders {
         ranges: view.shards.routes().iter().map(range).collect(),
         grid_urls: grid.teams().iter().flat_map(Team::members).map(url).collect(),
@@ -53,10 +59,14 @@ pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
     meters.slowness_us.load(Relaxed).saturating_add(of_lane_us).saturating_add(of_queue.0)
 }
 
+/// How long the node waits between its writes to clients, and asks them to wait between small batches. A packet costs a small node as
+/// much as several payments, so one that has a queue gains more by this than the wait costs. See journal/decisions/small-clients.md.
+pub fn pause(meters: &Meters, now: Instant) -> Duration {
+    LONGEST_PAUSE.min(PAUSE_PER_QUEUE * meters.recent_queue.lock().at(now).saturating_sub(USUAL_QUEUE))
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -76,5 +86,6 @@ mod tests {
         let at = |ms| began + Duration::from_millis(ms);
         (0..=100).for_each(|ms| meters.recent_queue.lock().note(at(ms), Duration::from_millis(ms.min(1) * 80)));
         assert_eq!([100, 200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [12, 4, 0]);
+        assert_eq!([100, 350, 600].map(|ms| pause(&meters, at(ms)).as_millis()), [20, 6, 0]);
     }
 }

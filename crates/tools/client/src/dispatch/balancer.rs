@@ -43,8 +43,8 @@ const STATES_WITHIN_S: f64 = 0.1;
 /// An endpoint is *poor* if what it states adds this much to the latency.
 const POOR_DELAY_S: f64 = 0.025;
 /// A light client whose links are all poor replaces one after so many calls, which makes the handshake a small part of their cost.
-/// The number doubles each time, up to the second, since the whole cluster may be poor.
-const CALLS_PER_REPLACEMENT: (u64, u64) = (512, 16_384);
+/// The number grows by half each time, up to the second, since the whole cluster may be poor.
+const CALLS_PER_REPLACEMENT: (u64, u64) = (256, 16_384);
 
 /// An order drawn at random, so that many clients with one list spread over all its nodes. Endpoints whose zones are
 /// known take turns by zone.
@@ -297,7 +297,7 @@ impl Balancer {
         let Some(slowest) = slowest.filter(|_| in_use.len() == self.links) else { return };
         if calls_made >= self.poor_since + self.calls_per_replacement {
             self.poor_since = calls_made;
-            self.calls_per_replacement = CALLS_PER_REPLACEMENT.1.min(2 * self.calls_per_replacement);
+            self.calls_per_replacement = CALLS_PER_REPLACEMENT.1.min(3 * self.calls_per_replacement / 2);
             self.demote(slowest);
         } else if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
@@ -363,7 +363,7 @@ mod tests {
             balancer.replace_poor(now, calls, &in_use, |it| it != 0);
             replaced_at.extend((balancer.wanted(now, |_| true) != in_use).then_some(calls));
         }
-        assert_eq!(replaced_at, [512, 1536, 3584, 7680, 15_872]);
+        assert_eq!(replaced_at, [256, 640, 1216, 2112, 3456, 5440, 8384, 12_800, 19_392]);
     }
 
     #[test]

@@ -44,7 +44,7 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 /// often than that never waits.
 const GATHER_ONE_IN: u32 = 8;
 const LONGEST_GATHERING: Duration = Duration::from_millis(8);
-/// A node with many streams may ask for longer, up to this, for a batch of fewer requests.
+/// A node that is falling behind may ask for longer, up to this, for a batch of fewer requests.
 const LONGEST_ASKED_GATHERING: Duration = Duration::from_millis(20);
 const SMALL_BATCH_REQUESTS: usize = 32;
 const TEND_EVERY: Duration = Duration::from_millis(20);
