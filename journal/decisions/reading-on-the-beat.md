@@ -17,7 +17,7 @@ The floor is one wake of each thread for a beat, one for the responses, and one 
 - **The sockets of streams have a poller of their own,** which the node asks once a beat. So their packets wake nobody. Other connections, such as the feed's and an admin's, and all writing, are as before.
 - **The reading begins as long before the stop as it usually takes.** If it takes longer, the round waits for up to 1.5 ms, which the leader's later stop absorbs. A margin for the worst case would have delayed every payment.
 - **A heavy beat is read in up to four parts,** of about 60 payments each. So checking overlaps with arriving, and nothing bounds what a beat can take.
-- **The answer to a look-up waits for its stream's next verdict,** for 15 ms at most, and only if the stream is owed one. [A pace for all responses](small-clients.md) has since replaced that.
+- **The answer to a look-up waits for its stream's next verdict,** for 15 ms at most, and only if the stream is owed one. [A pause for all responses](small-clients.md) has since replaced that.
 - **A lane gets one flat batch,** with a list of whose the requests are. A suspected forger's requests are decoded and checked after that batch has left.
 
 | option | why not |

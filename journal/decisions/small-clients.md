@@ -1,9 +1,9 @@
 # Small clients: shares, prices and fewer packets
 
-- **Decision:** A small client keeps to one link, and moves its traffic by small steps to where nodes state the least delay. A node with many streams answers the small ones every other beat, and asks them to send no more often.
+- **Decision:** A small client keeps to one link, and moves its traffic by small steps to where nodes state the least delay. A node that has a queue pauses between its writes, and asks clients to do the same.
 - **Status:** In use.
-- **Key figure:** In a model of the target with all zones up, the entry node added 25 ms to the p99, where it had added seconds.
-- **What lost:** Taking the quickest link, a leader as a last resort, idle time as a price, routing for small clients, and sending a late payment twice.
+- **Key figure:** On 63 machines, the 13 followers that lost over half a core to their hosts took 5% of `gateways`, and eleven of them under 500 payments a second each. **The p99 of 100 ms is still missed.**
+- **What lost:** A fixed pace for responses, taking the quickest link, a leader as a last resort, idle time as a price, routing for small clients, and sending a late payment twice.
 
 ## The problem
 
@@ -31,22 +31,37 @@ It has no refusals and no ledger, so an overloaded node's queue grows without en
 | with the queue left out of the price, or counted once and not four times | 201 / 1,757; **42 / 130** | 7 / 33; 6 / 27 | 1,539; 1,414 |
 | with a memory of the queue of 240 ms, or 40, and not 100 | 355 / 1,966; 42 / 148 | 6 / 26; 6 / 29 | 1,688; 1,467 |
 | passing over a link that is 40 ms late | 38 / 122 | 6 / 22 | 1,605 |
-| **small streams every other beat, both ways** | 22 / 66 | 14 / 28 | 894 |
+| small streams every other beat, both ways | 22 / 66 | 14 / 28 | 894 |
 | or every third | 26 / 54 | 21 / 35 | 724 |
 
 The rows after the fourth each change one thing in it. In a nearby setting, never replacing a link took the p99 with all zones up from 27 to 92.
 
 **We had guessed that fresh prices would be enough.** With them alone, the 42 clients that have a link to a quick node all move there at once, which is three times its load.
 
+## On 63 machines
+
+Each row is one run of 12 s of `gateways` at 250,000 a second, which gives each machine its share of the target's payments, and twice its share of the clients. The hosts' noise changed between runs, and the first row is from other hosts.
+
+| | p50 / p99, ms | client and API, ms | the median follower: cores; writes to clients | its host took |
+| --- | --- | --- | --- | --- |
+| before | 86 / 184 | 18.6 | 0.98; 1,470 | 0.32 |
+| shares, and responses at once (b54e2a46, `TG_PACE=0`) | 76 / 180 | 16.1 | 0.95; 1,120 | 0.22 |
+| shares, and small streams every other beat (b54e2a46) | 93 / 252 | 26.3 | 0.79; 870 | 0.13 |
+
+- **The model's best row lost.** It has no term for the time that a node with cores to spare would have saved. So the pause now follows the queue.
+- Starved followers were left nearly alone. But leaders still took 13% of the payments. We suspect that a run of 12 s is too short for the lightest clients to replace their links, and so made that quicker.
+- With a zone killed, the paced build accepted everything, and from five seconds on each second's p99 was 241 to 430 ms. The old rules had given 365 to 6,783 on one set of hosts, and 135 to 549 on this one. **So no gain in p99 is shown.** The rest of the tail is in teams whose own nodes are starved.
+
 ## In detail
 
-- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node still states half a second.
+- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node still states half a second, and so does a leader whose queue is over 3 ms. That is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
 - **A link's latency** is what the client has measured, plus four times what the node states. Both are forgotten over two seconds. Every 250 ms and 64 calls, the client asks each link that has been silent for 125 ms. A node that has answered such a question before is charged for any delay over 100 ms.
 - **A client is light** if it does not route, and makes under 9,000 calls a second. It sends runs of 128 calls to its links by their shares. Every 250 ms each link gives the quickest a share of d / (200 ms + 4d), where d is their difference, and gives the largest 0.04. So a link must be 10 ms quicker to gain.
 - A link is passed over at once if it is full, has refused with `elsewhere`, or has been silent for 40 ms with an answer that is 40 ms overdue.
-- **A link is poor** if what it states adds 25 ms. If all are, the client replaces the one with the least share after 512 calls, and then after twice as many each time, up to 16,384. It also replaces a poor one every 10 s. The new one is of the same zone, and stays.
+- **A link is poor** if what it states adds 25 ms. If all are, the client replaces the one with the least share after 256 calls, and then after half as many again each time, up to 16,384. It also replaces a poor one every 10 s. The new one is of the same zone, and stays.
 - **Any other client relieves a link** that states 5 ms more delay than its best, or 15 ms more than its median if it routes. The share of requests that then go elsewhere moves by the same steps.
-- **The pace** goes by the streams that have answers in a beat, as a mean over 16. It is once a beat from 3.5, and every other beat from 8.5. `gather_us` is then 9 or 18 ms.
+- **The pause** is three times what the recent wait in the admission queue is over 2 ms, and 20 ms at most. The node leaves that long between its writes, and states it as `gather_us`.
+- Teams that link directly are given to clients as one row, so that none routes by columns that mean nothing.
 
 ## Weighed, and not built
 
@@ -55,7 +70,7 @@ The rows after the fourth each change one thing in it. In a nearby setting, neve
 | Routing among a small client's three links | It would spare 44% of the Commits one relay of three, for three times the packets. |
 | Sending a late payment to a second node | A stall lasts tens of ms, and a second attempt takes 70. With all zones up, the slowest 1% spent under a quarter of their time before the validator. |
 | Sending in step with the node's beat | It would save about 3 ms, less the margin for a noisy host. |
-| Cheaper status queries at the leader | Reading statuses was under 0.01 of a core in four machines' profiles together. |
+| Cheaper status queries at the leader | Looking them up took under 0.01 of a core in four machines' profiles together. We did not count their share of the messages. |
 
 ## Signatures did not get cheaper
 
