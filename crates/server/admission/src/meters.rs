@@ -1,8 +1,8 @@
 //! Counters of responses, and histograms of the time spent in each stage. Each is locked once for a whole
 //! batch.
 
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;

@@ -147,7 +147,11 @@ impl RequestStream {
             if let Some(answers) = answers {
                 self.stated = Some(Instant::now());
                 let service = &self.opening.service;
-                return Ok(Some(v1::Answers { slowness_us: service.slowness_us(), gather_us: service.gather_us(), ..answers }));
+                return Ok(Some(v1::Answers {
+                    slowness_us: service.slowness_us(),
+                    gather_us: service.gather_us(),
+                    ..answers
+                }));
             }
         }
     }

@@ -30,7 +30,11 @@ struct Haste {
 
 impl Haste {
     fn review(&mut self, bytes_per_s: f64, slowness: Duration, busy_share: f64) -> bool {
-        let loads = [bytes_per_s / MOST_BYTES_PER_S, slowness.div_duration_f64(MOST_SLOWNESS), busy_share / MOST_BUSY];
+        let loads = [
+            bytes_per_s / MOST_BYTES_PER_S,
+            slowness.div_duration_f64(MOST_SLOWNESS),
+            busy_share / MOST_BUSY,
+        ];
         let load = loads.into_iter().fold(0.0, f64::max);
         let limit = if self.calm_reviews == CALM_REVIEWS { 1.0 } else { BEGINS_BELOW };
         self.calm_reviews = if load < limit { CALM_REVIEWS.min(self.calm_reviews + 1) } else { 0 };
@@ -62,7 +66,8 @@ mod tests {
     fn haste_begins_after_a_calm_second_and_ends_at_the_first_sign_of_load() {
         let mut haste = Haste::default();
         let mut after = |reviews, megabytes: f64, slowness_ms| {
-            (0..reviews).fold(false, |_, _| haste.review(megabytes * 1e6, Duration::from_millis(slowness_ms), 0.0))
+            (0..reviews)
+                .fold(false, |_, _| haste.review(megabytes * 1e6, Duration::from_millis(slowness_ms), 0.0))
         };
         assert_eq!([after(3, 1.0, 1), after(1, 1.0, 1), after(9, 7.0, 2)], [false, true, true]);
         assert_eq!([after(1, 9.0, 1), after(9, 7.0, 1), after(4, 1.0, 1)], [false, false, true]);
@@ -72,7 +77,8 @@ mod tests {
     #[test]
     fn a_quiet_node_on_a_busy_machine_is_not_in_haste() {
         let mut haste = Haste::default();
-        let after = [0.4, 0.3, 0.5, 0.7].map(|busy| (0..9).fold(false, |_, _| haste.review(0.0, Duration::ZERO, busy)));
+        let after = [0.4, 0.3, 0.5, 0.7]
+            .map(|busy| (0..9).fold(false, |_, _| haste.review(0.0, Duration::ZERO, busy)));
         assert_eq!(after, [false, true, true, false]);
     }
 }

@@ -15,6 +15,8 @@ const LANE_WAITS: u32 = 4;
 /// A whole team waits for its leader's lane. Once that is crowded, its wait counts twice, and this is added. So the leader gets
 /// clients only while its followers have a queue, and loses them long before it is full. Until then it is their shortest way.
 const OF_A_CROWDED_LEADER_US: u32 = 3_000;
+/// A follower that has just been elected still has its clients, and its team cannot wait for them to leave by steps.
+const LONGEST_QUEUE_OF_A_LEADER: Duration = Duration::from_millis(3);
 /// Clients count four times the slowness, and a request waits in the queue only once.
 const QUEUE_ONE_IN: u32 = 4;
 /// Requests wait this long for a batch of signatures even on a node that keeps up.
@@ -47,15 +49,17 @@ pub fn leaders(view: &View) -> Leaders {
 }
 
 pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
-    if meters.is_starved.load(Relaxed) {
+    let (is_team_leader, queue) = (meters.has_followers.load(Relaxed), meters.recent_queue.lock().at(now));
+    let is_unfit = meters.is_starved.load(Relaxed) || meters.is_catching_up.load(Relaxed);
+    if is_unfit || (is_team_leader && queue > LONGEST_QUEUE_OF_A_LEADER) {
         return LAST_RESORT_SLOWNESS_US;
     }
     let wait_us = meters.lane_wait_us.load(Relaxed);
-    let of_lane_us = match meters.has_followers.load(Relaxed) && Slowness(wait_us) >= CROWDED.into() {
+    let of_lane_us = match is_team_leader && Slowness(wait_us) >= CROWDED.into() {
         true => OF_A_CROWDED_LEADER_US + 2 * LANE_WAITS * wait_us,
         false => LANE_WAITS * wait_us,
     };
-    let of_queue = Slowness::from(meters.recent_queue.lock().at(now) / QUEUE_ONE_IN);
+    let of_queue = Slowness::from(queue / QUEUE_ONE_IN);
     meters.slowness_us.load(Relaxed).saturating_add(of_lane_us).saturating_add(of_queue.0)
 }
 
@@ -84,8 +88,11 @@ mod tests {
     fn a_queue_shows_at_once_and_is_forgotten_when_the_clients_have_left() {
         let (meters, began) = (Meters::default(), Instant::now());
         let at = |ms| began + Duration::from_millis(ms);
-        (0..=100).for_each(|ms| meters.recent_queue.lock().note(at(ms), Duration::from_millis(ms.min(1) * 80)));
+        (0..=100)
+            .for_each(|ms| meters.recent_queue.lock().note(at(ms), Duration::from_millis(ms.min(1) * 80)));
         assert_eq!([100, 200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [12, 4, 0]);
         assert_eq!([100, 350, 600].map(|ms| pause(&meters, at(ms)).as_millis()), [20, 6, 0]);
+        meters.has_followers.store(true, Relaxed);
+        assert_eq!([200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [500, 0]);
     }
 }

@@ -198,7 +198,8 @@ impl RequestSender {
 
     /// Has the node state its slowness, in a batch that may have no answers.
     pub(crate) async fn ask_slowness(&self) -> Result<(), ConnectionError> {
-        self.send_packed(PackedRequests(vec![v1::Questions { asks_slowness: true, ..Default::default() }])).await
+        self.send_packed(PackedRequests(vec![v1::Questions { asks_slowness: true, ..Default::default() }]))
+            .await
     }
 
     /// Waits until the connection has taken up all that was sent, or has ended.
@@ -250,9 +251,12 @@ impl ResponseReceiver {
         Ok(self.next_with_advice().await?.0)
     }
 
-    pub(crate) async fn next_with_advice(&mut self) -> Result<(Vec<(Tag, ClientResponse)>, Advice), ConnectionError> {
+    pub(crate) async fn next_with_advice(
+        &mut self,
+    ) -> Result<(Vec<(Tag, ClientResponse)>, Advice), ConnectionError> {
         let answers = self.0.message().await?.ok_or_else(ConnectionError::closed)?;
-        let [slowness, gather] = [answers.slowness_us, answers.gather_us].map(|us| Duration::from_micros(us.into()));
+        let [slowness, gather] =
+            [answers.slowness_us, answers.gather_us].map(|us| Duration::from_micros(us.into()));
         Ok((answers.unpack()?, Advice { slowness, gather }))
     }
 }

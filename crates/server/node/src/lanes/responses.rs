@@ -80,7 +80,8 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT).max(steering::pause(&self.1, now));
+        gathered.due =
+            now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT).max(steering::pause(&self.1, now));
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

@@ -194,7 +194,9 @@ impl Balancer {
     pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
         let latency = &self.records[endpoint].latency;
         let known = latency.weight(now, FORGET_OVER_S);
-        known * latency.seconds + (1.0 - known) * OPTIMISM * self.typical.seconds + self.stated_delay(now, endpoint)
+        known * latency.seconds
+            + (1.0 - known) * OPTIMISM * self.typical.seconds
+            + self.stated_delay(now, endpoint)
     }
 
     /// The part of that which follows from the node's own word, or from its failing to give it.
@@ -228,13 +230,7 @@ impl Balancer {
     }
 
     /// Notes some final answers that came together. Refusals are never samples, since they are quick.
-    pub fn note_answers(
-        &mut self,
-        now: Instant,
-        endpoint: usize,
-        count: usize,
-        total: Duration,
-    ) {
+    pub fn note_answers(&mut self, now: Instant, endpoint: usize, count: usize, total: Duration) {
         let (record, mean_s) = (&mut self.records[endpoint], total.as_secs_f64() / count as f64);
         record.latency.add(now, mean_s, count);
         self.typical.add(now, mean_s, count);
@@ -286,11 +282,18 @@ impl Balancer {
 
     /// Finds a light client better links. It replaces the slowest of those `in_use` that `is_spare`: soon if all are poor, and
     /// otherwise now and then.
-    pub fn replace_poor(&mut self, now: Instant, calls_made: u64, in_use: &[usize], is_spare: impl Fn(usize) -> bool) {
+    pub fn replace_poor(
+        &mut self,
+        now: Instant,
+        calls_made: u64,
+        in_use: &[usize],
+        is_spare: impl Fn(usize) -> bool,
+    ) {
         let is_poor = |it: usize| self.stated_delay(now, it) > POOR_DELAY_S;
         let spares = in_use.iter().copied().filter(|&it| is_spare(it));
         let slowest = spares.max_by(|&a, &b| self.latency(now, a).total_cmp(&self.latency(now, b)));
-        let (are_all_poor, is_slowest_poor) = (in_use.iter().all(|&it| is_poor(it)), slowest.is_some_and(is_poor));
+        let (are_all_poor, is_slowest_poor) =
+            (in_use.iter().all(|&it| is_poor(it)), slowest.is_some_and(is_poor));
         if !are_all_poor {
             (self.poor_since, self.calls_per_replacement) = (calls_made, CALLS_PER_REPLACEMENT.0);
         }
@@ -462,13 +465,7 @@ mod tests {
             now += Duration::from_secs_f64(MOVE_AFTER_S);
             let in_use = balancer.wanted(now, |_| true);
             for &it in &in_use {
-                balancer.hear(
-                    now,
-                    it,
-                    1,
-                    30 * MS,
-                    if it == slow { slowness_ms * MS } else { 3 * MS },
-                );
+                balancer.hear(now, it, 1, 30 * MS, if it == slow { slowness_ms * MS } else { 3 * MS });
             }
             balancer.relieve_slow_followers(now, &in_use);
             assert_eq!(balancer.wanted(now, |_| true), wanted);

@@ -339,7 +339,9 @@ impl<P: Purpose> Dispatcher<P> {
         }
         while let Some(key) = self.next_due(kind) {
             let pool = &mut self.pool;
-            *chosen = chosen.filter(|&it| pool.has_room(now, kind, it)).or_else(|| pool.choose(now, kind, self.calls_made));
+            *chosen = chosen
+                .filter(|&it| pool.has_room(now, kind, it))
+                .or_else(|| pool.choose(now, kind, self.calls_made));
             let Some(mut endpoint) = *chosen else { break };
             if self.calls[key].detour.avoids(endpoint) == Some(endpoint) {
                 endpoint = pool.best(now, kind, *chosen).unwrap_or(endpoint);
@@ -421,12 +423,7 @@ impl<P: Purpose> Dispatcher<P> {
         }
     }
 
-    fn hear(
-        &mut self,
-        endpoint: usize,
-        at: Instant,
-        responses: Vec<(Tag, ClientResponse)>,
-    ) {
+    fn hear(&mut self, endpoint: usize, at: Instant, responses: Vec<(Tag, ClientResponse)>) {
         self.show(endpoint, at, responses.iter().map(|&(tag, response)| (tag as usize, Some(response))));
         // Calls that are refused together come back together, and so in their order.
         let jitter = rand::random_range(1.0..1.5);

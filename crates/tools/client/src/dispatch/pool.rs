@@ -221,7 +221,11 @@ impl Pool {
     fn review_reliefs(&mut self, now: Instant, up: &[usize]) {
         let mut delays = Vec::from_iter(up.iter().map(|&it| self.balancer.stated_delay(now, it)));
         delays.sort_unstable_by(f64::total_cmp);
-        let (usual, margin_s) = if self.fan_out() == 1 { (0, RELIEF_FROM_S) } else { (up.len().saturating_sub(1) / 2, ROUTED_RELIEF_FROM_S) };
+        let (usual, margin_s) = if self.fan_out() == 1 {
+            (0, RELIEF_FROM_S)
+        } else {
+            (up.len().saturating_sub(1) / 2, ROUTED_RELIEF_FROM_S)
+        };
         for &it in up {
             self.peers[it].relief.review(self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
         }
@@ -297,12 +301,19 @@ impl Pool {
 
     /// The endpoint for the next batch, if any has room.
     pub fn choose(&mut self, now: Instant, kind: Kind, calls_made: u64) -> Option<usize> {
-        let can_take = |&it: &usize| self.peers[it].is_up && self.has_room(now, kind, it) && !self.balancer.is_shunned(now, it);
+        let can_take = |&it: &usize| {
+            self.peers[it].is_up && self.has_room(now, kind, it) && !self.balancer.is_shunned(now, it)
+        };
         let in_turn = self.shares.in_turn(calls_made).filter(|it| self.is_light() && can_take(it));
         self.last_chosen = match in_turn {
             Some(it) if self.is_stalled(now, it) => {
-                let longest_s = self.balancer.latency(now, it) + (now - self.peers[it].heard_at).as_secs_f64();
-                let is_better = |&other: &usize| can_take(&other) && !self.is_stalled(now, other) && self.balancer.latency(now, other) < longest_s;
+                let longest_s =
+                    self.balancer.latency(now, it) + (now - self.peers[it].heard_at).as_secs_f64();
+                let is_better = |&other: &usize| {
+                    can_take(&other)
+                        && !self.is_stalled(now, other)
+                        && self.balancer.latency(now, other) < longest_s
+                };
                 self.best(now, kind, Some(it)).filter(is_better).unwrap_or(it)
             }
             Some(it) => it,
@@ -319,7 +330,10 @@ impl Pool {
     pub fn best(&self, now: Instant, kind: Kind, except: Option<usize>) -> Option<usize> {
         let lot = rand::random::<f64>();
         let rank = |Candidate { endpoint, is_shunned, latency_s, load, relief }| match self.is_balanced {
-            true => ((is_shunned, lot < relief), latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 }),
+            true => (
+                (is_shunned, lot < relief),
+                latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 },
+            ),
             false => ((endpoint <= self.last_chosen, false), endpoint as f64),
         };
         let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, kind, it));

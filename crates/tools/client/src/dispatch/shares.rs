@@ -136,13 +136,18 @@ mod tests {
             for review in 0..100 {
                 let heard = std::mem::take(&mut fullness);
                 for (nodes, shares) in &mut clients {
-                    let mut latency_s = |node: usize| 0.004 / (1.0 - heard[node].min(0.98)) + random.random_range(0.0..0.01);
+                    let mut latency_s =
+                        |node: usize| 0.004 / (1.0 - heard[node].min(0.98)) + random.random_range(0.0..0.01);
                     shares.review(&Vec::from_iter(nodes.iter().map(|&it| (it, latency_s(it)))));
                     nodes.iter().for_each(|&it| fullness[it] += each * shares.of(it) / speed(it));
                 }
-                assert!(review < 20 || fullness.iter().all(|&it| it < 1.0), "{seed}, {review}: {fullness:.2?}");
+                assert!(
+                    review < 20 || fullness.iter().all(|&it| it < 1.0),
+                    "{seed}, {review}: {fullness:.2?}"
+                );
             }
-            let split = clients.iter().filter(|(nodes, shares)| nodes.iter().all(|&it| shares.of(it) < 0.999));
+            let split =
+                clients.iter().filter(|(nodes, shares)| nodes.iter().all(|&it| shares.of(it) < 0.999));
             assert!(split.count() < clients.len() / 2, "{seed}");
         }
     }
@@ -154,6 +159,9 @@ mod tests {
             (0..reviews).for_each(|_| relief.review(gain_s));
             (100.0 * relief.share()).round()
         };
-        assert_eq!([after(9, -0.01), after(1, 0.05), after(9, 0.05), after(30, -0.01)], [0.0, 13.0, 100.0, 0.0]);
+        assert_eq!(
+            [after(9, -0.01), after(1, 0.05), after(9, 0.05), after(30, -0.01)],
+            [0.0, 13.0, 100.0, 0.0]
+        );
     }
 }
