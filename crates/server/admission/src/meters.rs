@@ -36,6 +36,8 @@ pub struct Meters {
     pub is_starved: AtomicBool,
     /// Whether it has so much CPU to spare that nothing waits for a larger batch.
     pub is_in_haste: AtomicBool,
+    /// To how many streams it last wrote responses at once.
+    pub streams_answered: AtomicU32,
     /// Whether it leads a team, whose other members can take its clients.
     pub has_followers: AtomicBool,
     /// Whether it is far behind its team's leader, and needs its processors for that.
