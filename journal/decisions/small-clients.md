@@ -60,7 +60,7 @@ Each row is one run of 12 s of `gateways` at 250,000 a second, which gives each 
 - A link is passed over at once if it is full, has refused with `elsewhere`, or has been silent for 40 ms with an answer that is 40 ms overdue.
 - **A link is poor** if what it states adds 25 ms. If all are, the client replaces the one with the least share after 256 calls, and then after half as many again each time, up to 16,384. It also replaces a poor one every 10 s. The new one is of the same zone, and stays.
 - **Any other client relieves a link** that states 5 ms more delay than its best, or 15 ms more than its median if it routes. The share of requests that then go elsewhere moves by the same steps.
-- **The pause** is three times what the recent wait in the admission queue is over 2 ms, and 20 ms at most. The node leaves that long between its writes, and states it as `gather_us`.
+- **The pause** is three times what the recent wait in the admission queue is over 2 ms, but at most 1 ms for each stream in the last write, and 20 ms. The node leaves that long between its writes, and states it as `gather_us`.
 - Teams that link directly are given to clients as one row, so that none routes by columns that mean nothing.
 
 ## Weighed, and not built

@@ -22,6 +22,8 @@ const QUEUE_ONE_IN: u32 = 4;
 /// Requests wait this long for a batch of signatures even on a node that keeps up.
 const USUAL_QUEUE: Duration = Duration::from_millis(2);
 const PAUSE_PER_QUEUE: u32 = 3;
+/// A few streams make few packets, and the queue may be one flood's, for which the others must not wait.
+const PAUSE_PER_STREAM: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 fn teams(view: &View) -> Teams {
@@ -66,7 +68,8 @@ pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
 /// How long the node waits between its writes to clients, and asks them to wait between small batches. A packet costs a small node as
 /// much as several payments, so one that has a queue gains more by this than the wait costs. See journal/decisions/small-clients.md.
 pub fn pause(meters: &Meters, now: Instant) -> Duration {
-    LONGEST_PAUSE.min(PAUSE_PER_QUEUE * meters.recent_queue.lock().at(now).saturating_sub(USUAL_QUEUE))
+    let longest = LONGEST_PAUSE.min(PAUSE_PER_STREAM * meters.streams_answered.load(Relaxed));
+    longest.min(PAUSE_PER_QUEUE * meters.recent_queue.lock().at(now).saturating_sub(USUAL_QUEUE))
 }
 
 #[cfg(test)]
@@ -91,6 +94,9 @@ mod tests {
         (0..=100)
             .for_each(|ms| meters.recent_queue.lock().note(at(ms), Duration::from_millis(ms.min(1) * 80)));
         assert_eq!([100, 200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [12, 4, 0]);
+        meters.streams_answered.store(2, Relaxed);
+        assert_eq!(pause(&meters, at(100)).as_millis(), 2);
+        meters.streams_answered.store(30, Relaxed);
         assert_eq!([100, 350, 600].map(|ms| pause(&meters, at(ms)).as_millis()), [20, 6, 0]);
         meters.has_followers.store(true, Relaxed);
         assert_eq!([200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [500, 0]);

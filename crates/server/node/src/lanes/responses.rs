@@ -4,7 +4,7 @@
 //! at once, but within a budget of writes, which only a node with many busy streams reaches. A node that is falling behind also
 //! [pauses](crate::steering::pause) between them.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
@@ -80,6 +80,7 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
+        self.1.streams_answered.store(streams.len() as u32, Relaxed);
         gathered.due =
             now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT).max(steering::pause(&self.1, now));
         drop(gathered);
