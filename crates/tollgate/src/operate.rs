@@ -170,6 +170,7 @@ pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: Remov
   max_lifetime_s     how far ahead a payment's expiry may lie
   horizon_grace_s    how long after its expiry a payment is answered for without the archive
   grace_s            how long a node may be silent before its replicas are rebuilt elsewhere
+  leader_zone        the zone whose nodes lead whenever they can, for zones that lie far apart; \"\" for none
   moves_per_node     how many replicas a node may send, and receive, at once
   replicas_per_node  how finely to divide the work, if not by the size of the cluster")]
 pub struct ConfigureArgs {
@@ -185,15 +186,15 @@ pub struct ConfigureArgs {
 pub async fn configure(args: ConfigureArgs) -> Result<()> {
     let admin = connect(&args.connect).await?;
     let before = admin.status().await?.settings;
-    let mut table = Table::try_from(before)?;
+    let mut table = Table::try_from(&before)?;
     args.changes.into_iter().for_each(|change| merge(&mut table, change));
-    let settings: Settings = table.clone().try_into()?;
+    let settings: Settings = table.try_into()?;
     if settings != before {
         admin.configure(&settings).await?;
     }
     if args.json {
         return print_json(&settings);
     }
-    print!("{table}");
+    print!("{}", Table::try_from(&settings)?);
     Ok(())
 }

@@ -8,16 +8,19 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RaiseSchedule, RollCall, ShardStatus, TrafficStatus,
-    WitnessLifecycle, WitnessStatus,
+    Alarm, AlarmKind, ClusterStatus, Error, MoveStatus, NodeState, NodeStatus, RaiseSchedule, RollCall, ShardStatus, TrafficStatus,
+    WitnessLifecycle, WitnessStatus, ZoneStatus,
 };
 use tollgate_client::ConnectArgs;
 use tollgate_topology::{ClusterFormat, NodeId};
 
 use crate::operate::{connect, print_json};
 
-/// Beyond this many, shards are listed only on request.
-const FEW_SHARDS: usize = 32;
+/// Beyond this many, shards are listed only on request. So are nodes and witnesses, except for a few that need attention.
+const FEW_ROWS: usize = 32;
+/// How many of those are listed, and how many moves.
+const MOST_SAMPLES: usize = 10;
+const MOST_ALARMS_OF_A_KIND: usize = 3;
 /// A healthy directory answers at once, and one that is electing a leader nearly always within this time.
 const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -29,8 +32,11 @@ pub struct Args {
     /// List every shard, however many there are
     #[arg(long)]
     shards: bool,
+    /// List every node, witness, shard, move and alarm, however many there are
+    #[arg(long)]
+    all: bool,
     /// Only ask every node and witness whether a zone may be restarted now, and fail if not
-    #[arg(long, conflicts_with_all = ["shards", "json"])]
+    #[arg(long, conflicts_with_all = ["shards", "all", "json"])]
     restartable: bool,
     /// With --restartable, ask about one node or witness instead, as a cluster with fewer than three zones must
     #[arg(long, requires = "restartable")]
@@ -79,30 +85,49 @@ pub async fn run(args: Args) -> Result<()> {
         return print_json(&FullStatus { status, raise });
     }
     print_summary(&status, raise);
-    println!();
     let header =
         ["NODE", "ID", "ZONE", "ROLE", "STATE", "REPLICAS", "LEADS", "COINS", "LOAD", "MEMORY", "API"];
-    print_table(header, status.nodes.iter().map(node_row));
-    if !status.witnesses.is_empty() {
+    let is_plain = |node: &NodeStatus| node.up && node.state == NodeState::Active;
+    if !args.all && status.nodes.len() > FEW_ROWS {
         println!();
-        let rows = status.witnesses.iter().map(|it| witness_row(it, status.groups_of(it.id)));
-        print_table(["WITNESS", "ID", "ZONE", "STATE", "GROUPS", "SYNC", "ADDRESS"], rows);
+        print_table(["ZONE", "NODES", "UP", "LEADS", "LOAD", "FULLEST"], status.zones.iter().map(|it| zone_row(it, &status)));
     }
-    if args.shards || status.shards.len() <= FEW_SHARDS {
+    print_list(header, &status.nodes, args.all, is_plain, node_row);
+    let header = ["WITNESS", "ID", "ZONE", "STATE", "GROUPS", "SYNC", "ADDRESS"];
+    print_list(header, &status.witnesses, args.all, |it| it.up, |it| witness_row(it, status.groups_of(it.id)));
+    if args.shards || args.all || status.shards.len() <= FEW_ROWS {
         println!();
         let rows = status.groups().map(shard_row);
         print_table(["SHARD", "LEADER", "REPLICAS", "COINS", "SIZE", "LOAD", "LAG", "WITNESSES"], rows);
     }
-    if !status.moves.is_empty() {
-        println!();
-        let rows = status.moves.iter().map(|it| {
-            let copied = format!("{} of about {}", ByteSize(it.copied_bytes), ByteSize(it.total_bytes));
-            [it.group.to_string(), or_dash(it.from), it.to.to_string(), copied]
-        });
-        print_table(["MOVING", "FROM", "TO", "COPIED"], rows);
-    }
-    print_alarms(&status.alarms);
+    let move_row = |it: &MoveStatus| {
+        let copied = format!("{} of about {}", ByteSize(it.copied_bytes), ByteSize(it.total_bytes));
+        [it.group.to_string(), or_dash(it.from), it.to.to_string(), copied]
+    };
+    print_list(["MOVING", "FROM", "TO", "COPIED"], &status.moves, args.all, |_| false, move_row);
+    print_alarms(&status.alarms, args.all);
     Ok(())
+}
+
+/// Prints a short list whole. Of a long one, it prints a few items that are not plain.
+fn print_list<T, const N: usize>(
+    header: [&str; N],
+    items: &[T],
+    all: bool,
+    is_plain: impl Fn(&T) -> bool,
+    row: impl Fn(&T) -> [String; N],
+) {
+    let is_whole = all || items.len() <= FEW_ROWS;
+    let mut shown = Vec::from_iter(items.iter().filter(|it| is_whole || !is_plain(it)));
+    shown.truncate(if is_whole { items.len() } else { MOST_SAMPLES });
+    let hidden = items.len() - shown.len();
+    if !shown.is_empty() {
+        println!();
+        print_table(header, shown.into_iter().map(row));
+        if hidden > 0 {
+            println!("and {hidden} more, which --all lists");
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -182,14 +207,20 @@ fn show_without_directory(args: &Args, status: PartialStatus) -> Result<()> {
              To see which, name every node in --endpoints, or set TOLLGATE_ADMIN_DIR to the folder with ca.key."
         );
     }
-    print_alarms(&status.alarms);
+    print_alarms(&status.alarms, args.all);
     Ok(())
 }
 
-fn print_alarms(alarms: &[Alarm]) {
+fn print_alarms(alarms: &[Alarm], all: bool) {
     if !alarms.is_empty() {
         println!();
-        alarms.iter().for_each(|alarm| println!("ALARM {}: {}", label(alarm.kind), alarm.message));
+    }
+    for alike in alarms.chunk_by(|one, next| one.kind == next.kind) {
+        let (kind, most) = (label(alike[0].kind), if all { alike.len() } else { MOST_ALARMS_OF_A_KIND });
+        alike.iter().take(most).for_each(|alarm| println!("ALARM {kind}: {}", alarm.message));
+        if alike.len() > most {
+            println!("ALARM {kind}: and {} more, which --all lists", alike.len() - most);
+        }
     }
 }
 
@@ -225,7 +256,15 @@ fn print_summary(status: &ClusterStatus, raise: Option<RaiseSchedule>) {
     let TrafficStatus { accepted, rejected, deferred, p99_ms, .. } = status.traffic;
     let p99 = p99_ms.map(|ms| format!("; p99 about {ms:.0} ms")).unwrap_or_default();
     println!("payments {accepted}/s accepted, {rejected}/s rejected, {deferred}/s told to retry{p99}");
-    let work = if status.settled { "settled".into() } else { format!("{} moves to go", status.moves_left) };
+    let work = match status.moves_left {
+        _ if status.settled => "settled".into(),
+        0 if !status.alarms.is_empty() => "waiting, see the alarms".into(),
+        moves => format!("{moves} moves to go"),
+    };
+    if let Some(zone) = &status.settings.leader_zone {
+        let there = status.shards.iter().filter(|it| is_in_zone(it.leader, zone, status)).count();
+        println!("leaders  {there} of {} are in the leader zone, {zone}", status.shards.len());
+    }
     println!("balance  the busiest node has {:.2} times the mean load; {work}", status.balance);
 }
 
@@ -251,9 +290,26 @@ fn builds(status: &ClusterStatus) -> String {
     nodes.chain(witnesses).for_each(|(build, name)| builds.entry(build).or_default().push(name));
     let describe = |(build, names): (&&String, &Vec<&str>)| match builds.len() {
         1 => build.to_string(),
+        _ if names.len() > FEW_ROWS => format!("{build} on {} machines", names.len()),
         _ => format!("{build} on {}", names.join(", ")),
     };
     Vec::from_iter(builds.iter().map(describe)).join("; ")
+}
+
+fn is_in_zone(node: Option<NodeId>, zone: &str, status: &ClusterStatus) -> bool {
+    status.nodes.iter().any(|it| Some(it.id) == node && it.zone == zone)
+}
+
+fn zone_row(zone: &ZoneStatus, status: &ClusterStatus) -> [String; 6] {
+    let nodes = || status.nodes.iter().filter(|it| it.zone == zone.name);
+    [
+        zone.name.clone(),
+        zone.nodes.to_string(),
+        zone.up.to_string(),
+        nodes().map(|it| it.leaders).sum::<u32>().to_string(),
+        format!("{}/s", zone.load),
+        ByteSize(nodes().map(|it| it.memory.used_bytes).max().unwrap_or(0)).to_string(),
+    ]
 }
 
 fn node_row(node: &NodeStatus) -> [String; 11] {

@@ -6,9 +6,10 @@ use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED, doubt_a
 use tollgate_topology::{GroupId, Now};
 
 use crate::{
-    Alarm, AlarmKind, CommandError, NodeState, NodeStatus, ShardStatus,
+    Alarm, AlarmKind, CommandError, DiskUsage, NodeState, NodeStatus, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     giving_up::groups_at_stake,
+    room::{Fill, Resource, Rooms, Shortfall},
     timeouts::DOWN_AFTER,
 };
 
@@ -29,7 +30,7 @@ pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[Sha
         .chain(of_groups)
         .chain(reported(cluster))
         .collect();
-    alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)));
+    alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)).chain(of_room(cluster)));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms
 }
@@ -96,6 +97,33 @@ fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
         _ => return None,
     };
     Some(Alarm { kind, node: Some(node.id), group: None, message })
+}
+
+/// One for each zone that cannot rebuild the replicas of a node that has left, or of one that may die next.
+fn of_room(cluster: &ClusterModel) -> Vec<Alarm> {
+    if !cluster.view.format.uses(DiskUsage::FORMAT) {
+        return Vec::new();
+    }
+    let (hosts, (rooms, stuck)) = (&cluster.hosts, Rooms::foreseen(cluster));
+    let mut held = hosts.each(Vec::new());
+    cluster.groups.iter().for_each(|group| group.members().for_each(|node| held[node].push(group)));
+    let at_risk = hosts
+        .wanted()
+        .filter_map(|it| Some((it.id, rooms.clone().evacuate(it.id, held[it.id].iter().copied(), Fill::Tight)?)));
+    let mut by_zone = BTreeMap::new();
+    for (node, Shortfall { resource, replicas, bytes }) in stuck.into_iter().chain(at_risk) {
+        let (host, mib) = (&hosts[node], bytes.div_ceil(1 << 20));
+        let (name, zone) = (&host.node.profile.name, &host.node.profile.zone);
+        let trouble = match host.wanted {
+            true => format!("if {name} died, {replicas} of its replicas could not be rebuilt"),
+            false => format!("{replicas} of the replicas on {name} have nowhere to go"),
+        };
+        let resource = if resource == Resource::Memory { "memory" } else { "disk" };
+        let message = format!("{trouble}, for lack of {mib} MiB of {resource}; add a node to zone {zone}");
+        let alarm = Alarm { kind: AlarmKind::NoRoomForRepair, node: Some(node), group: None, message };
+        by_zone.entry(zone).or_insert(alarm);
+    }
+    by_zone.into_values().collect()
 }
 
 fn of_clock(node: &NodeStatus) -> Option<Alarm> {

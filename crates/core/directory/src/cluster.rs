@@ -8,7 +8,7 @@ use std::{
 use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use crate::{
-    MemoryUsage, NodeLifecycle, NodeRecord, ReplicaReport, ReplicaState, Settings, Traffic, View,
+    DiskUsage, MemoryUsage, NodeLifecycle, NodeRecord, ReplicaReport, ReplicaState, Settings, Traffic, View,
     monitor::{ClusterMonitor, LastReport, RelativeLoad, width},
 };
 
@@ -32,12 +32,14 @@ impl<T> IndexMut<NodeId> for PerNode<T> {
 
 pub(crate) struct ClusterModel<'a> {
     pub view: &'a View,
-    pub settings: Settings,
+    pub settings: &'a Settings,
     pub hosts: ShardHosts<'a>,
     /// The shards in ID order, then the directory.
     pub groups: Vec<GroupInfo<'a>>,
     /// Whether nodes with one lane keep their teams' leaders together.
     pub has_team_leaders: bool,
+    /// Most of a zone or a third of the cluster is down. The others then need all their strength for payments.
+    pub has_outage: bool,
 }
 
 pub(crate) struct ShardHosts<'a> {
@@ -111,7 +113,11 @@ impl<'a> ClusterModel<'a> {
         };
         let (groups, has_team_leaders) =
             (view.routes().map(group).collect(), view.has_team_leaders(replication, 1));
-        Self { view, settings: view.settings, hosts, groups, has_team_leaders }
+        Self { view, settings: &view.settings, hosts, groups, has_team_leaders, has_outage: monitor.has_outage }
+    }
+
+    pub fn is_in_leader_zone(&self, node: NodeId) -> bool {
+        self.settings.leader_zone.as_ref() == Some(&self.hosts[node].node.profile.zone)
     }
 
     /// Whether the node is up, and hands its shards to its team's leader by itself.
@@ -124,9 +130,9 @@ impl<'a> ClusterModel<'a> {
         team.any(|node| self.follows_anchors(node))
     }
 
-    /// Like [`Self::loads`], but a team with one leader shares that leader's load, so that only teams are compared.
+    /// Like [`Self::loads`], but a team that is meant to have one leader shares that leader's load, so that only teams are compared.
     pub fn comparable_loads(&self, weigh: impl Fn(&GroupInfo) -> u64) -> PerNode<u64> {
-        let is_shared = |group: &GroupInfo| self.has_team_leader(group.voters());
+        let is_shared = |group: &GroupInfo| self.has_team_leader(group.voters()) || group.voters().any(|it| self.is_in_leader_zone(it));
         let mut loads = self.loads(|group| if is_shared(group) { 0 } else { weigh(group) });
         for group in self.groups.iter().filter(|group| is_shared(group)) {
             let weight = weigh(group);
@@ -263,6 +269,10 @@ impl ShardHost<'_> {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
     }
 
+    pub fn disk(&self) -> Option<DiskUsage> {
+        self.heard?.disk
+    }
+
     pub fn is_disk_nearly_full(&self) -> bool {
         self.heard
             .is_some_and(|heard| heard.alarms.iter().any(|it| it.kind == crate::AlarmKind::DiskNearlyFull))
@@ -280,6 +290,10 @@ impl ShardHost<'_> {
 impl GroupInfo<'_> {
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.route.membership.voters().map(|replica| replica.node)
+    }
+
+    pub fn has_voter_on(&self, node: NodeId) -> bool {
+        self.voters().any(|it| it == node)
     }
 
     /// Its members once the move under way is over.

@@ -152,6 +152,9 @@ pub enum CommandError {
     Rotation(#[from] RotationError),
     #[error(transparent)]
     Order(#[from] OrderError),
+    /// Since format 27.
+    #[error("the nodes that could take its replicas lack {missing_bytes} bytes of disk")]
+    TooLittleDisk { missing_bytes: u64 },
 }
 
 impl CommandError {

@@ -6,11 +6,11 @@ use tollgate_probe::reached;
 use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
-    CommandError, DirectoryCommand, NodeLifecycle, NodeProfile, NodeRecord, View,
+    CommandError, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View,
     cluster::{ClusterModel, ShardHost},
     giving_up::groups_at_stake,
     monitor::ClusterMonitor,
-    planner::TAKE_UP_TO_PERCENT,
+    room::{Fill, Resource, Rooms, Shortfall},
     state::{DirectoryEntry, DirectoryState},
     view::Fact,
 };
@@ -117,7 +117,7 @@ pub(crate) fn command(
         }
         DirectoryCommand::Configure(settings) => match settings.zero() {
             Some(name) => return Err(CommandError::Zero(name.into())),
-            None => vec![Fact::Settings(*settings)],
+            None => vec![Fact::Settings(settings.clone())],
         },
         DirectoryCommand::AddWitness { profile, replaces } => {
             check_zone(&profile.zone, view)?;
@@ -228,19 +228,16 @@ fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), Command
     }
     check_partners(leaver.id, cluster)?;
 
-    // Unless there is a spare zone, the node's replicas must move within its own zone.
-    let spare_zone = hosts.seats(stays) > hosts.replication;
-    let pool: Vec<&ShardHost> = hosts.iter().filter(|host| spare_zone || host.zone == leaver.zone).collect();
-    let limits = pool.iter().filter(|host| stays(host)).map(|host| host.memory().limit_bytes);
-    let room = limits.map(|limit| if limit == 0 { u64::MAX } else { limit / 100 * TAKE_UP_TO_PERCENT });
-    let mut held = hosts.each(0);
-    for group in &cluster.groups {
-        group.members().for_each(|node| held[node] += group.bytes());
-    }
-    let needed: u64 = pool.iter().map(|host| held[host.id]).sum();
-    match needed.saturating_sub(room.fold(0, u64::saturating_add)) {
-        0 => Ok(()),
-        missing_bytes => Err(CommandError::TooLittleMemory { missing_bytes }),
+    match Rooms::foreseen(cluster).0.evacuate(leaver.id, cluster.groups_on(leaver.id), Fill::Roomy) {
+        None => Ok(()),
+        Some(Shortfall { resource: Resource::Memory, bytes, .. }) => {
+            Err(CommandError::TooLittleMemory { missing_bytes: bytes })
+        }
+        Some(Shortfall { bytes, .. }) if cluster.view.format.uses(DiskUsage::FORMAT) => {
+            Err(CommandError::TooLittleDisk { missing_bytes: bytes })
+        }
+        // Format 26 has no such refusal. The drain waits for room.
+        Some(_) => Ok(()),
     }
 }
 

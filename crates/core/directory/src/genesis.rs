@@ -84,6 +84,8 @@ pub enum LayoutError {
     Zero(&'static str),
     #[error("that makes {0} shards, and a cluster can begin with {SLOTS} at most")]
     TooManyShards(usize),
+    #[error("leader_zone is {0}, but no node that holds shards is in that zone")]
+    UnknownZone(String),
 }
 
 impl Genesis {
@@ -99,6 +101,9 @@ impl Genesis {
         check(&profiles, replication, &settings)?;
         let found = |(profile, id)| NodeRecord { id: NodeId(id), profile, lifecycle: NodeLifecycle::Active };
         let nodes: Vec<NodeRecord> = profiles.into_iter().zip(1..).map(found).collect();
+        if let Some(zone) = settings.unknown_zone(&nodes) {
+            return Err(LayoutError::UnknownZone(zone.into()));
+        }
         let seats = planner::found(&nodes, replication.into(), &settings);
         if seats.len() > SLOTS {
             return Err(LayoutError::TooManyShards(seats.len()));
@@ -184,7 +189,7 @@ impl Genesis {
             directory: self.directory.clone(),
             credentials: self.credentials.clone(),
             revoked: self.revoked.clone(),
-            settings: self.settings,
+            settings: self.settings.clone(),
             witnesses: self.witnesses.clone(),
             rotations: Rotations {
                 all: self
@@ -207,12 +212,15 @@ impl Genesis {
     /// [`Self::routes_on`] a node with so many `lanes`, each naming the node that stands for election first.
     pub fn first_routes(&self, node: NodeId, lanes: usize) -> Vec<Route> {
         let mut routes = Vec::from_iter(self.routes_on(node).cloned());
-        if self.view().has_team_leaders(self.replication, lanes) {
-            let leaders = planner::founding_leaders(&self.nodes, self.replication.into());
-            for route in routes.iter_mut().filter(|route| route.group != GroupId::DIRECTORY) {
-                let chosen = route.leader.and_then(|it| leaders.get(&it).copied());
-                route.leader = chosen.filter(|&it| route.membership.on(it).is_some()).or(route.leader);
-            }
+        let view = self.view();
+        let leaders = match view.has_team_leaders(self.replication, lanes) {
+            true => planner::founding_leaders(&self.nodes, self.replication.into()),
+            false => Default::default(),
+        };
+        for route in routes.iter_mut().filter(|route| route.group != GroupId::DIRECTORY) {
+            let chosen = route.leader.and_then(|it| leaders.get(&it).copied());
+            let preferred = route.membership.nodes().find(|&it| view.is_in_leader_zone(it) == Some(true));
+            route.leader = preferred.or(chosen.filter(|&it| route.membership.on(it).is_some())).or(route.leader);
         }
         routes
     }

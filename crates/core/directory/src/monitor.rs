@@ -10,7 +10,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route, Timestamp};
 
 use crate::{
-    Alarm, LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic,
+    Alarm, DiskUsage, LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic,
     View, timeouts::DOWN_AFTER,
 };
 
@@ -20,6 +20,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(3);
 const HEAT_SAMPLES: usize = 9;
 /// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
 const HEAT_STEP: f64 = 0.15;
+/// From this heat on, halving a shard's range is unlikely to halve its load.
+pub(crate) const HOT: f64 = 1.5;
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
 /// Requests a second that are added to both sides of a heat ratio, so that random variation at low load is ignored.
 const NOISE_LOAD: f64 = 200.0;
@@ -31,6 +33,8 @@ pub(crate) struct ClusterMonitor {
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
     last_in_outage: BTreeMap<NodeId, Now>,
+    /// Whether there is such an outage now.
+    pub has_outage: bool,
     groups: BTreeMap<GroupId, GroupFigures>,
     /// The groups for which no leader has ever reported here, and since when they have been in the view.
     unreported: BTreeMap<GroupId, Now>,
@@ -46,6 +50,7 @@ pub(crate) struct LastReport {
     wall_clock: Timestamp,
     pub build: String,
     pub memory: MemoryUsage,
+    pub disk: Option<DiskUsage>,
     pub alarms: Vec<Alarm>,
     pub traffic: Traffic,
     pub lanes: Vec<LaneReplicas>,
@@ -71,12 +76,26 @@ pub(crate) struct GroupFigures {
 pub(crate) struct RelativeLoad {
     pub value: f64,
     samples: [f64; HEAT_SAMPLES],
+    /// It has been [shared out](Self::after_split) since the last sample.
+    is_halved: bool,
 }
 
 impl RelativeLoad {
-    pub const NORMAL: Self = Self { value: 1.0, samples: [1.0; HEAT_SAMPLES] };
+    pub const NORMAL: Self = Self { value: 1.0, samples: [1.0; HEAT_SAMPLES], is_halved: false };
+
+    /// The heat of the part `new` of a shard that has been split, from what is `known` of its source before or after that.
+    /// A hot shard is cut where its load halves, however narrow that leaves a part.
+    fn after_split(self, known: IdRange, new: IdRange) -> Self {
+        if known == new || self.value < HOT && !self.is_halved {
+            return self;
+        }
+        let share = if known.contains_prefix(new.first) { 0.5 } else { 1.0 };
+        let factor = share * width(known) as f64 / width(new) as f64;
+        Self { value: self.value * factor, samples: self.samples.map(|it| it * factor), is_halved: true }
+    }
 
     fn sample(&mut self, ratio: f64) {
+        self.is_halved = false;
         self.samples.rotate_left(1);
         self.samples[0] = ratio;
         let mut sorted = self.samples;
@@ -101,8 +120,8 @@ impl GroupFigures {
 
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, last_in_outage, groups, unreported) = Default::default();
-        Self { began: now, nodes, joined, last_in_outage, groups, unreported, sample_at: now + SAMPLE_EVERY }
+        let (nodes, joined, last_in_outage, has_outage, groups, unreported) = Default::default();
+        Self { began: now, nodes, joined, last_in_outage, has_outage, groups, unreported, sample_at: now + SAMPLE_EVERY }
     }
 
     pub fn record_report(&mut self, now: Now, origin: Origin, made_after: Now, lane_report: LaneReport) {
@@ -116,7 +135,7 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), LaneReplicas::default());
         replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
-        let LaneReport { build, memory, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
+        let LaneReport { build, memory, disk, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
             lane_report;
         let heard = LastReport {
             incarnation,
@@ -127,6 +146,7 @@ impl ClusterMonitor {
             wall_clock,
             build,
             memory,
+            disk,
             alarms,
             traffic: *traffic,
             lanes: replicas,
@@ -143,7 +163,7 @@ impl ClusterMonitor {
         }) {
             return;
         }
-        let heat = nearest.map_or(RelativeLoad::NORMAL, |figures| figures.heat);
+        let heat = nearest.map_or(RelativeLoad::NORMAL, |it| it.heat.after_split(it.report.route.range, report.route.range));
         self.groups.insert(group, GroupFigures { report: report.clone(), leader, at: now, heat });
     }
 
@@ -188,10 +208,12 @@ impl ClusterMonitor {
         let count = |zone: &Zone| (zone.machines.len(), zone.machines.len() - zone.machines_up.len());
         let (hosts, all_down) =
             zones.values().map(count).fold((0, 0), |(a, b), (size, down)| (a + size, b + down));
+        self.has_outage = false;
         for zone in zones.into_values() {
             let (size, down) = count(&zone);
             if (down > 1 && 2 * down > size) || (all_down > 1 && 3 * all_down > hosts) {
                 reached("directory: outage holds repairs back");
+                self.has_outage = true;
                 self.last_in_outage.extend(zone.nodes_down.into_iter().map(|node| (node, now)));
             }
         }
@@ -199,9 +221,12 @@ impl ClusterMonitor {
 
     fn sample_heat(&mut self) {
         let total: f64 = self.groups.values().map(|figures| f64::from(figures.report.load)).sum();
+        let count = self.groups.len() as f64;
         for GroupFigures { report, heat, .. } in self.groups.values_mut() {
-            let expected = total * width(report.route.range) as f64 / width(IdRange::ALL) as f64;
-            heat.sample((f64::from(report.load) + NOISE_LOAD) / (expected + NOISE_LOAD));
+            let share = width(report.route.range) as f64 / width(IdRange::ALL) as f64;
+            // The full amount would hide any load on a very narrow shard.
+            let noise = NOISE_LOAD * (2.0 * share * count).min(1.0);
+            heat.sample((f64::from(report.load) + noise) / (total * share + noise));
         }
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_payment::Expiry;
 use tollgate_topology::{Incarnation, NodeId, Route, Timestamp, WitnessSet};
 
-use crate::{Alarm, Traffic};
+use crate::{Alarm, Traffic, extended::encode_extended};
 
 /// One lane, during one start of its node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,7 +17,7 @@ pub struct Origin {
     pub lanes: u8,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct LaneReport {
     /// The version and commit that the node runs.
     pub build: String,
@@ -34,6 +34,28 @@ pub struct LaneReport {
     pub wall_clock: Timestamp,
     /// The replicas of this lane, including the directory's if it is here.
     pub replicas: Vec<ReplicaReport>,
+    /// Since format 27.
+    pub disk: Option<DiskUsage>,
+}
+
+encode_extended!(
+    LaneReport { build, memory, traffic, saved_view_version, [stopping], alarms, wall_clock, replicas } + disk
+);
+
+/// The disk of the whole node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiskUsage {
+    pub free_bytes: u64,
+    /// With less free than this, the node's shards refuse payments.
+    pub reserve_bytes: u64,
+    /// What a replica needs for each byte of its checkpoint. That counts its next checkpoint, or the growth of the reserve.
+    pub bytes_per_checkpoint_byte: u8,
+    /// The log, spool and history of an average replica.
+    pub other_bytes_per_replica: u64,
+}
+
+impl DiskUsage {
+    pub(crate) const FORMAT: u16 = 27;
 }
 
 #[derive(
@@ -90,7 +112,7 @@ pub struct ReplicaReport {
     pub horizon: Expiry,
     /// The prefix that halves its coins. Without one, the range is halved.
     pub split_by_coins: Option<u32>,
-    /// The slot boundary that best halves its load; none unless each side gets at least a quarter.
+    /// The prefix that best halves its load; none unless each side gets at least a quarter. It is a slot boundary if one will do.
     pub split_by_load: Option<u32>,
     /// The voters that a leader finds too slow to lead. One that was given the leadership would hand it on.
     pub slow_voters: Vec<NodeId>,

@@ -9,7 +9,9 @@ use sha2::{Digest, Sha256};
 use tollgate_payment::PublicKey;
 use tollgate_topology::{ClientId, Scope};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+use crate::{NodeLifecycle, NodeRecord, extended::encode_extended};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Whether to even out the work. Drains, repairs and splits for size go on regardless.
@@ -26,6 +28,18 @@ pub struct Settings {
     pub max_lifetime_s: u32,
     /// How long after its expiry nodes still keep an accepted ID. After that, only the archive answers for it.
     pub horizon_grace_s: u32,
+    /// The zone whose nodes lead the shards whenever they can. The empty name stands for none. Since format 27.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_empty")]
+    pub leader_zone: Option<String>,
+}
+
+encode_extended!(
+    Settings { [balancing], split_coins, grace_s, moves_per_node, replicas_per_node, max_lifetime_s, horizon_grace_s }
+        + leader_zone
+);
+
+fn unless_empty<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    Ok(<Option<String> as Deserialize>::deserialize(from)?.filter(|it| !it.is_empty()))
 }
 
 impl Default for Settings {
@@ -38,11 +52,21 @@ impl Default for Settings {
             replicas_per_node: None,
             max_lifetime_s: 3600,
             horizon_grace_s: 120,
+            leader_zone: None,
         }
     }
 }
 
 impl Settings {
+    pub const LEADER_ZONE_FORMAT: u16 = 27;
+
+    /// The `leader_zone`, if none of these nodes could lead there.
+    pub fn unknown_zone(&self, nodes: &[NodeRecord]) -> Option<&str> {
+        let mut hosts =
+            nodes.iter().filter(|it| it.lifecycle != NodeLifecycle::Removed && it.profile.role.hosts_shards());
+        self.leader_zone.as_deref().filter(|&zone| !hosts.any(|it| it.profile.zone == zone))
+    }
+
     /// Names a setting that is zero and must not be.
     pub(crate) fn zero(&self) -> Option<&'static str> {
         let checks = [

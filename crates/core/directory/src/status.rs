@@ -28,7 +28,8 @@ pub struct ClusterStatus {
     pub moves: Vec<MoveStatus>,
     /// Replicas yet to be copied, those under way included.
     pub moves_left: u32,
-    /// Whether the planner has looked at the present nodes and has nothing left to do.
+    /// Whether the planner has looked at the present nodes and has nothing left to do, and no shard waits for a leader,
+    /// for its witnesses or for a node to take a replica.
     pub settled: bool,
     pub alarms: Vec<Alarm>,
 }
@@ -210,4 +211,13 @@ pub enum AlarmKind {
     ExportBehind,
     /// A node is up, but a partner cannot reach it at its peer address. The alarm's `node` is the one that is not reached.
     PeerUnreachable,
+    /// A zone lacks the memory or disk to rebuild the replicas of one of its nodes. Since format 27.
+    NoRoomForRepair,
+}
+
+impl AlarmKind {
+    /// Whether some group cannot commit.
+    pub fn stops_shards(self) -> bool {
+        matches!(self, Self::NoWitnessQuorum | Self::AwaitingWitnesses | Self::NoLeader)
+    }
 }

@@ -26,7 +26,7 @@ pub(crate) fn survey(
     let alarms = alarms(cluster, &nodes, &shards);
     ClusterStatus {
         replication: cluster.hosts.replication as u8,
-        settings: cluster.settings,
+        settings: cluster.settings.clone(),
         format: cluster.view.format.as_opened(),
         traffic: cluster.hosts.iter().map(ShardHost::traffic).sum::<Traffic>().status(),
         zones: zones(&nodes),
@@ -36,7 +36,7 @@ pub(crate) fn survey(
         balance: balance(cluster),
         moves: cluster.groups.iter().filter_map(|group| move_under_way(cluster, group)).collect(),
         moves_left: planner.moves_left(cluster) as u32,
-        settled: planner.is_settled(cluster),
+        settled: planner.is_settled(cluster) && !alarms.iter().any(|it| it.kind.stops_shards()),
         alarms,
         nodes,
     }

@@ -178,6 +178,11 @@ impl View {
             && self.nodes.iter().filter(counts).count() >= 3 * FEWEST_TEAMS_WITH_LEADERS
     }
 
+    /// Whether the node is in the `leader_zone`, if there is one.
+    pub fn is_in_leader_zone(&self, node: NodeId) -> Option<bool> {
+        Some(*self.settings.leader_zone.as_ref()? == self.node(node)?.profile.zone)
+    }
+
     /// The routes of the shards in ID order, and then the directory's route.
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.shards.routes().iter().chain([&self.directory])
@@ -205,7 +210,7 @@ impl View {
         fn lasting(route: &Route) -> impl PartialEq {
             (route.group, route.range, &route.membership)
         }
-        (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
+        (&self.nodes, &self.credentials, &self.settings) == (&other.nodes, &other.credentials, &other.settings)
             && (&self.revoked, &self.witnesses, &self.rotations)
                 == (&other.revoked, &other.witnesses, &other.rotations)
             && (self.format, &self.freezes) == (other.format, &other.freezes)
@@ -238,7 +243,7 @@ impl View {
             FactKey::Node(id) => self.node(*id).cloned().map(Fact::Node),
             FactKey::Route(group) => self.route(*group).cloned().map(Fact::Route),
             FactKey::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
-            FactKey::Settings => Some(Fact::Settings(self.settings)),
+            FactKey::Settings => Some(Fact::Settings(self.settings.clone())),
             FactKey::Revoked(hash) => Some(Fact::Revoked(*hash)),
             FactKey::Witnesses => Some(Fact::Witnesses(self.witnesses.clone())),
             FactKey::Rotations => Some(Fact::Rotations(self.rotations.clone())),

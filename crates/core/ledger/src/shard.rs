@@ -447,16 +447,17 @@ impl<H: History> Shard<H> {
         }
     }
 
-    /// The start of a slot at which a split would leave each side a quarter or more of the recent requests.
+    /// A prefix at which a split would leave each side a quarter or more of the recent requests: the start of a slot, if one will do.
     pub fn median_of_load(&self) -> Option<u32> {
         let range = self.state.range();
         let mut prefixes = self.load.prefixes.clone();
         prefixes.retain(|&prefix| range.contains_prefix(prefix));
         prefixes.sort_unstable();
-        let slot_start = prefixes.get(prefixes.len() / 2)? & 0xffff_0000;
+        let median = *prefixes.get(prefixes.len() / 2)?;
+        let slot_start = median & 0xffff_0000;
         let fair = prefixes.len() / 4..=prefixes.len() * 3 / 4;
         let is_fair = |&at: &u32| fair.contains(&prefixes.partition_point(|&prefix| prefix < at));
-        [slot_start, slot_start.wrapping_add(0x1_0000)]
+        [slot_start, slot_start.wrapping_add(0x1_0000), median]
             .into_iter()
             .filter(is_fair)
             .find(|&at| range.split(at).is_some())

@@ -23,7 +23,7 @@ pub enum ChangeKind {
     /// changed to replace `from`, provided that `from` is silent.
     Move { from: Option<NodeId>, to: NodeId },
     /// Removes a voter without a successor, if it is silent and the others are up to date. Only for a node that
-    /// has been removed: any other may come back with a copy that the group needs.
+    /// has been removed: any other may come back with a copy that the group needs. If the node has a learner, this undoes that move.
     Drop(NodeId),
     /// Hands leadership to the voter on this node.
     Lead(NodeId),

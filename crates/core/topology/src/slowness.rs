@@ -31,11 +31,13 @@ pub struct OwnSlowness {
     pub has_bad_link: bool,
     /// Set if its own load may be what makes it slow: what most other teams' leaders state, which no successor is likely to beat.
     pub of_busy_leaders: Option<Slowness>,
+    /// Set if the operator prefers a zone for the leaders.
+    pub is_in_leader_zone: Option<bool>,
 }
 
 impl OwnSlowness {
     pub const fn steady(slowness: Slowness) -> Self {
-        Self { present: slowness, stated: slowness, has_bad_link: false, of_busy_leaders: None }
+        Self { present: slowness, stated: slowness, has_bad_link: false, of_busy_leaders: None, is_in_leader_zone: None }
     }
 }
 

@@ -44,6 +44,9 @@ pub struct NodeStats {
     /// Packets sent to other nodes.
     pub packets_sent: u64,
     pub bytes_sent: u64,
+    /// The part of that which went to nodes in other zones.
+    #[serde(default)]
+    pub cross_zone_bytes: u64,
     /// Messages received from other nodes.
     pub messages_received: u64,
     pub bytes_received: u64,

@@ -64,6 +64,7 @@ pub struct PeerTable {
     /// The members, and any non-members that have dialled this node.
     pub peers: HashMap<NodeId, Arc<Peer>>,
     pub members: HashSet<NodeId>,
+    pub other_zones: Arc<HashSet<NodeId>>,
     /// Those of the view, with the leaders that members have named since.
     pub teams: Arc<Teams>,
     teams_of_view: Arc<Teams>,
@@ -235,6 +236,10 @@ impl Hub {
         *current = Arc::new(peer_table);
     }
 
+    pub fn set_other_zones(&self, nodes: HashSet<NodeId>) {
+        Arc::make_mut(&mut self.peer_table.lock()).other_zones = Arc::new(nodes);
+    }
+
     /// Returns the peer that has dialled this node. The address that it states is used only if it is not a
     /// member.
     pub fn meet(&self, node: NodeId, address: String) -> Arc<Peer> {
@@ -318,5 +323,8 @@ impl Hub {
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;
         stats.bytes_sent += frames.len() as u64;
+        if table.other_zones.contains(&to) {
+            stats.bytes_to_other_zones += frames.len() as u64;
+        }
     }
 }

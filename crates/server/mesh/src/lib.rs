@@ -121,6 +121,11 @@ impl Mesh {
         self.hub.set_addresses(addresses);
     }
 
+    /// Names the nodes that are in other zones than this one. Bytes to them are counted apart, since clouds charge for those.
+    pub fn set_other_zones(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.hub.set_other_zones(nodes.into_iter().collect());
+    }
+
     /// Replaces the teams, by which requests are routed. Until the first call they all go directly.
     pub fn set_teams(&self, teams: Teams, format: ClusterFormat) {
         self.hub.set_teams(teams, format.uses(27));

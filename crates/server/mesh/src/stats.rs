@@ -9,6 +9,8 @@ pub struct MeshStats {
     pub packets_sent: u64,
     /// Before encryption, like `bytes_received`.
     pub bytes_sent: u64,
+    /// The part of `bytes_sent` that went to [other zones](crate::Mesh::set_other_zones).
+    pub bytes_to_other_zones: u64,
     pub bytes_received: u64,
     /// This node's own messages, counted when they are queued.
     pub messages_sent: u64,

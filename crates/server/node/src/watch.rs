@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tollgate_archiver::Archiver;
-use tollgate_directory::{Alarm, AlarmKind, NodeRole, View};
+use tollgate_directory::{Alarm, AlarmKind, DiskUsage, NodeRole, View};
 use tollgate_lane::ReplicaStats;
 use tollgate_operator::{RaisedAlarms, replica_alarms};
 use tollgate_storage::Storage;
@@ -16,6 +16,8 @@ use tollgate_topology::NodeId;
 use crate::lanes::Lanes;
 
 const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// Counting the files takes a listing of their folders.
+const COUNT_FILES_EVERY_NTH: u64 = 10;
 /// The default reserve: this much, and room for the logs and the next checkpoints, which grow with the present ones.
 const LEAST_RESERVE_BYTES: u64 = 1 << 30;
 const RESERVE_PER_CHECKPOINT_BYTE: u64 = 3;
@@ -40,14 +42,24 @@ pub struct Watch {
 
 impl Watch {
     pub async fn run(self) {
-        loop {
+        let mut other_bytes_per_replica = 0;
+        for round in 0.. {
             let replicas = self.lanes.stats().await.replicas;
             let (free_bytes, reserve_bytes) = self.measure_disk();
             // A checkpoint may queue many pages for a moment, but only a spool that spills goes on adding them.
             let is_too_slow =
                 self.storage.is_behind_with_pages() && replicas.iter().any(|it| it.shard.spool.is_spilling);
             let snapshot_room = free_bytes.saturating_sub(KEPT_FROM_SNAPSHOTS_BYTES.min(reserve_bytes / 2));
-            self.lanes.set_disk_full(is_too_slow || free_bytes < reserve_bytes, snapshot_room);
+            if round % COUNT_FILES_EVERY_NTH == 0 {
+                let storage = self.storage.clone();
+                let Ok(files) = spawn_blocking(move || storage.stats()).await else { return };
+                let bytes = files.log_disk_bytes + files.spool_disk_bytes + files.history_disk_bytes;
+                other_bytes_per_replica = bytes / replicas.len().max(1) as u64;
+            }
+            let besides = if self.disk_reserve.is_some() { 1 } else { RESERVE_PER_CHECKPOINT_BYTE as u8 };
+            let usage =
+                DiskUsage { free_bytes, reserve_bytes, bytes_per_checkpoint_byte: 1 + besides, other_bytes_per_replica };
+            self.lanes.set_disk(usage, is_too_slow || free_bytes < reserve_bytes, snapshot_room);
             let alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
             self.report(RaisedAlarms {
                 alarms,

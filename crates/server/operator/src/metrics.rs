@@ -74,6 +74,7 @@ impl Snapshot {
                 .collect(),
             packets_sent: mesh.packets_sent + to_witnesses.packets,
             bytes_sent: mesh.bytes_sent + to_witnesses.bytes,
+            cross_zone_bytes: mesh.bytes_to_other_zones,
             messages_received: mesh.messages_received,
             bytes_received: mesh.bytes_received,
             disk_bytes: disk.log_disk_bytes
@@ -359,6 +360,7 @@ impl Snapshot {
         page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
         let bytes = [("sent", mesh.bytes_sent), ("received", mesh.bytes_received)];
         page.family("peer_bytes", "Bytes exchanged with other nodes", "direction", bytes.map(counted))?;
+        page.counter("cross_zone_bytes", "Bytes sent on links to nodes in other zones", mesh.bytes_to_other_zones)?;
         let messages = [
             ("sent", mesh.messages_sent),
             ("received", mesh.messages_received),

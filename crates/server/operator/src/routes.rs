@@ -125,6 +125,7 @@ async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus
     let mut status = ClusterStatus { witnesses, ..status? };
     let rosters = Vec::from_iter(status.groups().map(|it| &it.witnesses[..]));
     let of_witnesses = witnesses::alarms(&status.witnesses, &status.alarms, &rosters);
+    status.settled &= !of_witnesses.iter().any(|it| it.kind.stops_shards());
     status.alarms.extend(of_witnesses);
     status.alarms.extend(witnesses::uneven_trios(&node.view.borrow()));
     status.alarms.sort_by_key(|alarm| alarm.kind);
@@ -206,7 +207,15 @@ async fn audit(node: ThisNode) -> Json<Audit> {
 }
 
 async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Settings>) -> Result {
-    order(&node, &headers, DirectoryCommand::Configure(read(settings)?)).await
+    let (settings, view) = (read(settings)?, node.view.borrow().clone());
+    let refuse = |why: String| Err(ApiError::bad_request(why).at_field("leader_zone"));
+    if settings.leader_zone.is_some() && !view.format.uses(Settings::LEADER_ZONE_FORMAT) {
+        return refuse("leader_zone needs format 27; run `tollgate upgrade` first".into());
+    }
+    if let Some(zone) = settings.unknown_zone(&view.nodes).filter(|_| settings.leader_zone != view.settings.leader_zone) {
+        return refuse(format!("no node that holds shards is in zone {zone}"));
+    }
+    order(&node, &headers, DirectoryCommand::Configure(settings)).await
 }
 
 async fn list_issuers(node: ThisNode, RawQuery(query): RawQuery) -> Result<Json<Issuers>> {

@@ -101,6 +101,7 @@ impl Mix {
                 // The longest grace period keeps the horizon from moving, which makes the run cheap.
                 horizon_grace_s: rng.pick(&[0, 0, 2, u32::MAX]),
                 max_lifetime_s: MAX_LIFETIME.as_secs() as u32,
+                leader_zone: None,
             },
             tuning: draw_tuning(rng),
             conditions: NetworkConditions::draw(rng),

@@ -126,7 +126,7 @@ impl World {
             profiles.collect(),
             mix.replication,
             Vec::new(),
-            mix.settings,
+            mix.settings.clone(),
         )
         .expect("the mix makes a valid cluster");
         let genesis = Genesis { seal_period_s: 1, ..genesis };

@@ -43,7 +43,7 @@ pub fn lay_out(ledger: Ledger, old: &Inheritance, running: &[NodeRecord]) -> Res
         let profiles = founders.iter().map(|it| it.profile.clone()).collect();
         let (replication, credentials) = (old.replication, old.credentials.clone());
         let mut genesis =
-            Genesis::lay_out(ledger, TagKey([0; 16]), profiles, replication, credentials, old.settings)
+            Genesis::lay_out(ledger, TagKey([0; 16]), profiles, replication, credentials, old.settings.clone())
                 .ok()?;
         for &node in nodes.iter().filter(|it| !founders.contains(it)) {
             genesis.nodes.push(NodeRecord { id: NodeId(genesis.nodes.len() as u32 + 1), ..node.clone() });

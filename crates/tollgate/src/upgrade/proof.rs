@@ -132,7 +132,7 @@ impl Upgrade {
         let mut view = self.old.view()?;
         look.check_view(&view, &self.revocations().await?).await?;
         view.credentials.retain(|it| !view.revoked.contains(&it.token_sha256));
-        let (replication, settings) = (look.status.replication, look.status.settings);
+        let (replication, settings) = (look.status.replication, look.status.settings.clone());
         Ok(Inheritance { replication, settings, nodes: view.nodes, credentials: view.credentials })
     }
 }

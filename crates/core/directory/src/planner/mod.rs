@@ -7,14 +7,18 @@
 //! - [`placement`] gives every group to a team, so that the teams carry the same weight;
 //! - [`team_leaders`] gives each team of small machines one leader, and spreads those over the zones;
 //! - [`round`] orders the next move for as many groups as the nodes have room for, and evens out the leaders;
+//! - [`progress`] finds the moves that have stalled;
 //! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out;
 //! - [`trios`] gives every group its witnesses.
+//!
+//! During [an outage](ClusterModel::has_outage) it copies and splits nothing but what a repair needs.
 //!
 //! The planner's own state only keeps its decisions stable, and is not replicated. A new leader starts with none, and
 //! works the teams out again from where the replicas are.
 
 mod leader_load;
 mod placement;
+mod progress;
 mod round;
 mod splits;
 mod team_leaders;
@@ -23,7 +27,7 @@ mod trios;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use placement::TAKE_UP_TO_PERCENT;
+use progress::MoveProgress;
 use round::PlanningRound;
 use team_leaders::RecentChoices;
 use teams::Team;
@@ -60,6 +64,7 @@ pub(crate) struct Planner {
     /// When each group last let an order pass without effect, as a shard does while its split is open. It waits behind the others.
     lapsed: BTreeMap<GroupId, Now>,
     recent_leaders: RecentChoices,
+    progress: MoveProgress,
     busy_at: Now,
     settled: bool,
 }
@@ -92,7 +97,7 @@ impl Planner {
             // balance.
             self.set_goals_at = self.set_goals_at.max(now + NODE_CHANGE_DELAY / 2);
         }
-        if now >= self.set_goals_at {
+        if self.progress.update(now, cluster) || now >= self.set_goals_at {
             self.set_goals_at = now + SET_GOALS_EVERY;
             self.set_goals(cluster);
         }
@@ -121,7 +126,7 @@ impl Planner {
             // With no teams and no earlier goals, a replica moves only if it cannot stay.
             (self.teams, self.goals) = Default::default();
         }
-        self.goals = placement::choose_goals(cluster, &self.teams, &self.goals);
+        self.goals = placement::choose_goals(cluster, &self.teams, &self.goals, &self.progress);
     }
 
     /// Replicas yet to be copied, those under way included.
@@ -135,7 +140,10 @@ impl Planner {
     }
 
     pub fn is_settled(&self, cluster: &ClusterModel) -> bool {
-        self.settled && self.knows_the_nodes(cluster)
+        let is_placed = |group: &GroupInfo| {
+            group.voters().filter(|&node| cluster.hosts[node].wanted).count() >= cluster.hosts.replication
+        };
+        self.settled && self.knows_the_nodes(cluster) && cluster.groups.iter().all(is_placed)
     }
 
     fn knows_the_nodes(&self, cluster: &ClusterModel) -> bool {

@@ -7,17 +7,15 @@ use std::{cmp::Reverse, collections::BTreeSet, mem};
 
 use tollgate_topology::NodeId;
 
-use super::{Goals, leader_load::LeaderLoad, teams::Team};
-use crate::cluster::{ClusterModel, GroupInfo, PerNode};
+use super::{Goals, leader_load::LeaderLoad, progress::MoveProgress, teams::Team};
+use crate::cluster::{ClusterModel, GroupInfo};
+use crate::room::{Fill, Rooms};
 
-/// The share of its memory up to which a node takes on replicas, and beyond which it sheds them.
-pub(crate) const TAKE_UP_TO_PERCENT: u64 = 70;
-const KEEP_UP_TO_PERCENT: u64 = 80;
 /// A move must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
 const MARGIN_PERCENT: u64 = 6;
 
-pub(super) fn choose_goals(cluster: &ClusterModel, teams: &[Team], earlier: &Goals) -> Goals {
-    let mut draft = DraftPlacement::new(cluster, teams, earlier);
+pub(super) fn choose_goals(cluster: &ClusterModel, teams: &[Team], earlier: &Goals, progress: &MoveProgress) -> Goals {
+    let mut draft = DraftPlacement::new(cluster, teams, earlier, progress);
     draft.assign_all();
     if !teams.is_empty() {
         draft.balance_teams();
@@ -37,7 +35,8 @@ struct DraftPlacement<'a> {
     team_loads: Vec<TeamLoad>,
     /// The load that these goals put on each node, without the extra load of leading.
     loads: LeaderLoad,
-    bytes: PerNode<u64>,
+    rooms: Rooms<'a>,
+    progress: &'a MoveProgress,
 }
 
 #[derive(Clone, Default)]
@@ -47,7 +46,7 @@ struct TeamLoad {
 }
 
 impl<'a> DraftPlacement<'a> {
-    fn new(cluster: &'a ClusterModel, teams: &'a [Team], earlier: &Goals) -> Self {
+    fn new(cluster: &'a ClusterModel, teams: &'a [Team], earlier: &Goals, progress: &'a MoveProgress) -> Self {
         let mut draft = Self {
             cluster,
             teams,
@@ -55,7 +54,8 @@ impl<'a> DraftPlacement<'a> {
             goals: vec![Vec::new(); cluster.groups.len()],
             team_loads: vec![TeamLoad::default(); teams.len()],
             loads: LeaderLoad::new(cluster),
-            bytes: cluster.hosts.each(0),
+            rooms: Rooms::new(cluster),
+            progress,
         };
         for (position, group) in cluster.groups.iter().enumerate() {
             let goal = earlier.get(&group.route.group).cloned();
@@ -99,16 +99,26 @@ impl<'a> DraftPlacement<'a> {
 
         let mut goal = Vec::new();
         for node in team_nodes.iter().chain(&earlier).copied().chain(group.members()) {
-            let has_it = earlier.contains(&node) || group.members().any(|member| member == node);
-            let fits = if has_it { self.may_keep(node, group) } else { self.may_take(node, group) };
+            // A node that has begun to shed a replica needs more room to keep it after all, so that noise changes no goal.
+            let fits = match earlier.contains(&node) {
+                true => self.may_hold(node, group, Fill::Tight),
+                false if group.has_voter_on(node) => self.may_hold(node, group, Fill::Roomy),
+                false => self.may_take(node, group, Fill::Roomy),
+            };
             if fits && hosts.admits(&goal, node) {
                 goal.push(node);
             }
         }
-        while let Some(node) = self.lightest_taker(&goal, group) {
-            goal.push(node);
+        let is_repair = group.voters().filter(|&node| !hosts[node].lost).count() < hosts.replication;
+        for fill in [Fill::Roomy].into_iter().chain(is_repair.then_some(Fill::Tight)) {
+            while let Some(node) = self.lightest_taker(&goal, group, fill) {
+                goal.push(node);
+            }
         }
-        for node in group.members().filter(|&node| !hosts[node].node.lifecycle.is_retired()) {
+        let mut voters = Vec::from_iter(group.voters().filter(|&node| !hosts[node].node.lifecycle.is_retired()));
+        // Those that have no successor in their zone come first.
+        voters.sort_by_key(|&node| (!hosts.admits(&goal, node), !group.members().any(|it| it == node)));
+        for node in voters {
             if goal.len() < hosts.replication && !goal.contains(&node) {
                 goal.push(node);
             }
@@ -162,7 +172,7 @@ impl<'a> DraftPlacement<'a> {
         let gap = self.team_loads[giver].weight - self.team_loads[taker].weight;
         let helps = |&&position: &&usize| {
             let group = &groups[position];
-            let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group);
+            let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group, Fill::Roomy);
             let gains = group.weight > 0 && self.burden(taker, group.weight) + self.margin < burden;
             gains && self.teams[taker].iter().all(fits)
         };
@@ -187,7 +197,7 @@ impl<'a> DraftPlacement<'a> {
                 let swap = borrowed.filter(|&&node| self.cluster.hosts[node].is_up()).find_map(|&heavy| {
                     let mut goal: Vec<NodeId> =
                         self.goals[position].iter().copied().filter(|&n| n != heavy).collect();
-                    let light = self.lightest_taker(&goal, group)?;
+                    let light = self.lightest_taker(&goal, group, Fill::Roomy)?;
                     goal.push(light);
                     (self.loads.total(light) + group.weight + self.margin < self.loads.total(heavy))
                         .then_some(goal)
@@ -201,7 +211,7 @@ impl<'a> DraftPlacement<'a> {
         changed
     }
 
-    fn lightest_taker(&self, members: &[NodeId], group: &GroupInfo) -> Option<NodeId> {
+    fn lightest_taker(&self, members: &[NodeId], group: &GroupInfo, fill: Fill) -> Option<NodeId> {
         let hosts = &self.cluster.hosts;
         if members.len() == hosts.replication {
             return None;
@@ -209,22 +219,18 @@ impl<'a> DraftPlacement<'a> {
         let takers = hosts
             .wanted()
             .map(|host| host.id)
-            .filter(|&n| hosts.admits(members, n) && self.may_take(n, group));
+            .filter(|&n| hosts.admits(members, n) && self.may_take(n, group, fill));
         takers.min_by_key(|&node| (self.loads.total(node), self.loads.at(node, group)))
     }
 
-    fn may_keep(&self, node: NodeId, group: &GroupInfo) -> bool {
-        let host = &self.cluster.hosts[node];
-        host.wanted && host.memory().allows(self.bytes[node] + group.bytes(), KEEP_UP_TO_PERCENT)
+    fn may_hold(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> bool {
+        self.cluster.hosts[node].wanted
+            && self.rooms.lack(node, group, fill).is_none()
+            && (group.has_voter_on(node) || !self.progress.avoids(group, node))
     }
 
-    fn may_take(&self, node: NodeId, group: &GroupInfo) -> bool {
-        let (host, bytes) = (&self.cluster.hosts[node], self.bytes[node] + group.bytes());
-        host.wanted
-            && host.is_up()
-            && !host.memory().is_nearly_full()
-            && !host.is_disk_nearly_full()
-            && host.memory().allows(bytes, TAKE_UP_TO_PERCENT)
+    fn may_take(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> bool {
+        self.cluster.hosts[node].is_up() && self.may_hold(node, group, fill)
     }
 
     /// Sets a group's goal, and returns the previous one.
@@ -232,11 +238,11 @@ impl<'a> DraftPlacement<'a> {
         let group = &self.cluster.groups[position];
         for &node in &self.goals[position] {
             self.loads.remove(node, group);
-            self.bytes[node] -= group.bytes();
+            self.rooms.remove(node, group);
         }
         for &node in &goal {
             self.loads.add(node, group);
-            self.bytes[node] += group.bytes();
+            self.rooms.add(node, group);
         }
         mem::replace(&mut self.goals[position], goal)
     }

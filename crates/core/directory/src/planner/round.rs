@@ -72,9 +72,9 @@ impl<'a> PlanningRound<'a> {
         group.leader.filter(|_| current && self.step_of(group).is_none())
     }
 
-    /// Whether every voter is serving, so that the group can spare one for a moment.
+    /// Whether the group may do work that can wait. Every voter must be serving, so that it can spare one for a moment.
     pub fn is_healthy(&self, group: &GroupInfo) -> bool {
-        group.voters().all(|node| self.cluster.is_serving(group, node))
+        !self.cluster.has_outage && group.voters().all(|node| self.cluster.is_serving(group, node))
     }
 
     /// Gives the order, unless the group or a node is too busy for it. Returns whether it did.
@@ -143,7 +143,7 @@ impl<'a> PlanningRound<'a> {
         let cluster = self.cluster;
         let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
         let mut misplaced: Vec<_> =
-            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
+            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal) || g.route.membership.learner().is_some()).collect();
         misplaced.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
@@ -177,6 +177,11 @@ impl<'a> PlanningRound<'a> {
         }
         if let Some(learner) = members.learner() {
             let is_repair = members.leaving.is_none_or(|leaving| hosts[leaving.node].lost);
+            let can_wait = lost.is_empty() && !is_repair && !self.cluster.is_serving(group, learner.id.node);
+            if !goal.contains(&learner.id.node) || can_wait && self.cluster.has_outage {
+                reached("directory: undoing a move");
+                return Some(ChangeKind::Drop(learner.id.node));
+            }
             return Some(ChangeKind::Move {
                 from: Some(*lost.first().filter(|_| !is_repair)?),
                 to: learner.id.node,
@@ -196,7 +201,7 @@ impl<'a> PlanningRound<'a> {
         let successors =
             group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(successor) = successors
-            .min_by_key(|&node| (Some(node) != self.team_leaders.of(group), leading.at(node, group)))
+            .min_by_key(|&node| (Some(node) != self.team_leaders.of(group), !self.cluster.is_in_leader_zone(node), leading.at(node, group)))
             .filter(|_| leaving.contains(&leader) && !short && !self.team_leaders.follows_its_anchor(group))
         {
             return Some(ChangeKind::Lead(successor));
@@ -262,12 +267,11 @@ impl<'a> PlanningRound<'a> {
             }
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
-            let successors = group.voters().filter(fit);
-            let Some(successor) = successors.min_by_key(|&node| leader_load.at(node, group)) else {
+            let rank = |node, extra| (!cluster.is_in_leader_zone(node), leader_load.at(node, group) + extra);
+            let Some(successor) = group.voters().filter(fit).min_by_key(|&node| rank(node, 0)) else {
                 continue;
             };
-            let gains = leader_load.at(successor, group) + group.weight + margin.max(group.weight / 4)
-                < leader_load.at(leader, group);
+            let gains = rank(successor, group.weight + margin.max(group.weight / 4)) < rank(leader, 0);
             if gains && self.order(group, ChangeKind::Lead(successor)) {
                 leader_load.remove(leader, group);
                 leader_load.add(successor, group);

@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 use tollgate_topology::{ChangeKind, GroupId, IdRange};
 
 use super::round::PlanningRound;
-use crate::{cluster::GroupInfo, monitor::width};
+use crate::cluster::{ClusterModel, GroupInfo};
+use crate::monitor::{HOT, width};
 
 const SLOT: u64 = 1 << 16;
-/// From this heat on, halving a shard's range is unlikely to halve its load.
-const HOT: f64 = 1.5;
 /// How far above the mean of its zone a node may stay.
 const TOLERANCE_PERCENT: u64 = 115;
 
@@ -20,7 +19,7 @@ pub(super) fn for_size(round: &mut PlanningRound) {
     let limit = cluster.settings.split_coins;
     for group in cluster.groups.iter().filter(|group| group.coins() > limit) {
         // The other voters have extra work just now, and the missing one would come back to need a snapshot.
-        if !round.is_healthy(group) && group.coins() - limit <= limit / 8 {
+        if cluster.has_outage || !round.is_healthy(group) && group.coins() - limit <= limit / 8 {
             continue;
         }
         let range = group.route.range;
@@ -43,7 +42,7 @@ pub(super) fn for_weight(round: &mut PlanningRound) -> bool {
         // A split makes each replica write the whole shard out at full speed, while those that are up have extra work. And it
         // spreads no load until a move follows, which would wait for the missing voter.
         if round.is_healthy(group) {
-            split(round, group, cut_for_load(group));
+            split(round, group, cut_for_load(cluster, group));
         }
     }
     round.orders.len() > before
@@ -66,9 +65,9 @@ pub(super) fn for_balance(round: &mut PlanningRound) {
     }
     let mut heaviest: BTreeMap<_, &GroupInfo> = BTreeMap::new();
     for group in
-        cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(group).is_some())
+        cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(cluster, group).is_some())
     {
-        if !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !near_slow[node]) {
+        if cluster.has_outage || !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !near_slow[node]) {
             continue;
         }
         for node in group.voters() {
@@ -79,7 +78,7 @@ pub(super) fn for_balance(round: &mut PlanningRound) {
             }
         }
     }
-    heaviest.into_values().for_each(|group| split(round, group, cut_for_load(group)));
+    heaviest.into_values().for_each(|group| split(round, group, cut_for_load(cluster, group)));
 }
 
 fn split(round: &mut PlanningRound, group: &GroupInfo, at: Option<u32>) {
@@ -88,12 +87,16 @@ fn split(round: &mut PlanningRound, group: &GroupInfo, at: Option<u32>) {
     }
 }
 
-/// Where to split a shard to share out its load. This is always between slots, so that a chain of payments within one
-/// slot stays in one shard. If all the load is in one slot, there is no such point.
-fn cut_for_load(group: &GroupInfo) -> Option<u32> {
+/// Where to split a shard to share out its load. That is between slots if it can be, so that a payment stays on the shard of its first
+/// input. A slot is cut only if the shard has more load than a node should lead. If all the load is on one coin, there is no such point.
+fn cut_for_load(cluster: &ClusterModel, group: &GroupInfo) -> Option<u32> {
     let range = group.route.range;
-    let at = if group.heat < HOT { middle(range) } else { group.report?.split_by_load? };
-    slot_boundary_near(at, range)
+    if group.heat < HOT {
+        return slot_boundary_near(middle(range), range);
+    }
+    let at = group.report?.split_by_load?;
+    let is_too_much = group.weight > width(IdRange::ALL) / cluster.hosts.wanted().count().max(1) as u64;
+    (u64::from(at) % SLOT == 0 || is_too_much).then_some(at)
 }
 
 fn middle(range: IdRange) -> u32 {

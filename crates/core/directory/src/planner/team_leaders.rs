@@ -1,7 +1,8 @@
 //! Chooses which node of each team leads all its shards, where [the cluster's shape](crate::View::has_team_leaders) calls for that.
 //!
 //! The nodes keep a team's leaders together by themselves: the shards that have the same voters follow the first of them, their
-//! *anchor*. So the planner orders only anchors about, and leaves a team's leader alone unless its zone leads too many teams.
+//! *anchor*. So the planner orders only anchors about, and leaves a team's leader alone unless its zone leads too many teams,
+//! or it is outside the `leader_zone`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::cluster::{ClusterModel, GroupInfo};
 
 /// A node that was chosen for its zone's sake is not chosen again for this long. It may look well as a follower, and be too slow to lead.
 const CHOOSE_AGAIN_AFTER: Duration = Duration::from_secs(300);
+/// The same in the `leader_zone`, where each team that stays away slows many payments.
+const PREFER_AGAIN_AFTER: Duration = Duration::from_secs(60);
 /// Until then the choice stands, since an order may be lost.
 const CHOICE_STANDS_FOR: Duration = Duration::from_secs(10);
 
@@ -67,7 +70,8 @@ impl TeamLeaders {
             seat.leader =
                 seat.held.first().and_then(|it| next_leader(it)).filter(|it| seat.nodes.contains(it));
         }
-        recent.0.retain(|_, at| now < *at + CHOOSE_AGAIN_AFTER);
+        let pause = |node| if cluster.is_in_leader_zone(node) { PREFER_AGAIN_AFTER } else { CHOOSE_AGAIN_AFTER };
+        recent.0.retain(|&node, at| now < *at + pause(node));
         spread_over_zones(now, recent, cluster, &mut seats);
         for seat in seats {
             plan.chosen.extend(seat.groups.iter().filter_map(|&group| Some((group, seat.leader?))));
@@ -93,7 +97,7 @@ struct Seat<'a> {
     leader: Option<NodeId>,
 }
 
-/// Gives a leader to each team that lacks one, and another to each whose zone leads too many.
+/// Gives a leader to each team that lacks one, and another to each that is led from the wrong zone.
 fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterModel, seats: &mut [Seat]) {
     let zone = |node: NodeId| cluster.hosts[node].zone;
     let mut led: BTreeMap<usize, usize> = BTreeMap::new();
@@ -110,12 +114,16 @@ fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterMode
             seat.held.iter().all(|group| cluster.may_lead(group, node))
                 && (seat.leader.is_none() || !has_had_its_turn(node))
         };
-        let Some(best) = seat.nodes.iter().copied().filter(is_fit).min_by_key(|&node| count(node)) else {
+        let Some(best) = seat.nodes.iter().copied().filter(is_fit).min_by_key(|&node| (!cluster.is_in_leader_zone(node), count(node))) else {
             continue;
         };
         // The only follower of a team that lacks a node has all its clients, and could not lead as well. They take a while to leave it.
         let may_move = is_count_whole && seat.nodes.iter().all(|&node| cluster.hosts[node].steady);
-        if seat.leader.is_none_or(|leader| may_move && count(best) + slack < count(leader)) {
+        let is_better = |leader| match cluster.settings.leader_zone {
+            Some(_) => cluster.is_in_leader_zone(best) && !cluster.is_in_leader_zone(leader),
+            None => may_move && count(best) + slack < count(leader),
+        };
+        if seat.leader.is_none_or(is_better) {
             if let Some(earlier) = seat.leader.replace(best) {
                 *led.entry(zone(earlier)).or_default() -= 1;
                 recent.0.entry(best).or_insert(now);

@@ -211,3 +211,37 @@ fn splits_end_before_a_node_has_more_replicas_than_it_can_run() {
     }
     assert_eq!(model.groups.len(), 2048);
 }
+
+#[test]
+fn a_slot_that_has_all_the_load_is_cut_and_shared_out() {
+    for nodes in [6, 12, 54] {
+        let mut model = SimulatedCluster::new(nodes);
+        (model.load, model.busy_slot) = (0.0, Some((100, 100_000.0)));
+        let splits = model.run(600).splits;
+        assert!(model.balance().0 < 1.5, "{nodes} nodes: {:?} after {splits} splits", model.balance());
+        assert!(splits <= 2 * nodes as u32, "{splits} splits");
+        assert_eq!(model.run(300), WorkDone::default());
+    }
+}
+
+#[test]
+fn the_full_ledger_grows_by_half_and_is_drained_again_within_a_quarter_of_an_hour_each() {
+    let genesis = tollgate_directory::Genesis { settings: Settings::default(), ..genesis(108, 3, 3).unwrap() };
+    // The model's coins take 100 bytes, and real ones 32. A move waits for a checkpoint, and another before it.
+    let mut model = SimulatedCluster::found_with_lanes(genesis, 4_000_000_000 / 100 * 32, 1);
+    let settings = Settings { split_coins: Settings::default().split_coins / 100 * 32, ..Settings::default() };
+    model.command(DirectoryCommand::Configure(settings)).unwrap();
+    model.run(5);
+    model.settle();
+    model.groups.values_mut().for_each(|it| it.wait_for_checkpoint_s = 40);
+    model.memory_limits = (1..=162).map(|it| (NodeId(it), 8 << 30)).collect();
+    model.work = WorkDone::default();
+    model.grow_to(162, 3);
+    let (growth_s, grown) = (model.settle(), model.work);
+    let began = model.now;
+    (109..=162).for_each(|node| _ = model.command(DirectoryCommand::Drain(NodeId(node))).unwrap());
+    model.settle();
+    let drain_s = (model.now - began).as_secs();
+    println!("grown in {growth_s} s by {grown:?}, and drained in {drain_s} s; {:?} in all", model.work);
+    assert!(growth_s < 900 && drain_s < 900);
+}

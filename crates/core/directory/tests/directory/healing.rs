@@ -86,17 +86,20 @@ fn a_shard_that_grows_hot_while_a_zone_is_lost_is_split_only_afterwards() {
 }
 
 #[test]
-fn while_a_zone_is_lost_only_a_shard_that_is_far_too_large_is_split() {
-    let mut model = SimulatedCluster::new(12);
-    let zone = [2, 5, 8, 11];
-    zone.into_iter().for_each(|node| model.stop(node));
+fn while_a_node_is_lost_only_a_shard_that_is_far_too_large_is_split_and_none_while_a_zone_is() {
+    assert_splits_without(SimulatedCluster::new(3), &[2], 1);
+    assert_splits_without(SimulatedCluster::new(12), &[2, 5, 8, 11], 0);
+}
+
+fn assert_splits_without(mut model: SimulatedCluster, lost: &[u32], splits: u32) {
+    lost.iter().for_each(|&node| model.stop(node));
     assert_patient(&mut model, 10);
     let mut groups = model.groups.values_mut();
     for coins in [4_100_000, 5_000_000] {
         groups.next().unwrap().coins = coins;
     }
-    assert_eq!(model.run(10).splits, 1);
-    zone.into_iter().for_each(|node| model.start(node));
+    assert_eq!(model.run(10).splits, splits);
+    lost.iter().for_each(|&node| model.start(node));
     model.run(30);
     assert!(model.shards().all(|shard| shard.coins <= 4_000_000));
 }

@@ -8,6 +8,7 @@ mod growing;
 mod healing;
 #[allow(dead_code)]
 mod model;
+mod room;
 mod team_leaders;
 mod views;
 mod witnesses;

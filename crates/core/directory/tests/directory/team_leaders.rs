@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_directory::{DirectoryCommand, Genesis};
+use tollgate_directory::{DirectoryCommand, Genesis, Settings};
 use tollgate_topology::NodeId;
 
 use crate::model::{SimulatedCluster, WorkDone, genesis};
@@ -136,4 +136,46 @@ fn among_many_teams_one_change_of_leader_causes_no_other() {
     let led = model.groups.values_mut().filter(|it| it.route.leader == Some(NodeId(1)) && it.share() > 0.0);
     assert!(led.map(|shard| shard.elect(Some(NodeId(2)))).count() > 0);
     assert_eq!(model.run(60), WorkDone::default());
+}
+
+#[test]
+fn the_leader_zone_leads_whenever_it_can() {
+    let led_in = |model: &SimulatedCluster, zone: u32| {
+        model.shards().filter(|it| it.route.leader.is_some_and(|it| (it.0 - 1) % 3 == zone)).count()
+    };
+    for (nodes, lanes) in [(18, 1), (6, 2)] {
+        let mut genesis = genesis(nodes, 3, 3).unwrap();
+        genesis.settings.leader_zone = Some("zone-1".into());
+        let mut model = SimulatedCluster::found_with_lanes(genesis, 20_000_000, lanes);
+        let shards = model.shards().count();
+        assert_eq!((led_in(&model, 1), model.work), (shards, WorkDone::default()));
+
+        let settings = Settings { leader_zone: Some("zone-0".into()), ..model.view().settings.clone() };
+        model.command(DirectoryCommand::Configure(settings)).unwrap();
+        model.run(10);
+        assert_eq!((led_in(&model, 0), model.run(120)), (shards, WorkDone::default()));
+        assert!(model.status().balance < 1.1);
+
+        let zone = Vec::from_iter((1..=nodes as u32).step_by(3));
+        zone.iter().for_each(|&node| model.stop(node));
+        model.run(20);
+        assert_eq!((led_in(&model, 1) + led_in(&model, 2), model.run(120)), (shards, WorkDone::default()));
+        zone.iter().for_each(|&node| model.start(node));
+        model.run(15);
+        assert_eq!(led_in(&model, 0), shards);
+
+        model.grow_to(nodes + 6, 3);
+        model.settle();
+        assert_eq!((led_in(&model, 0), model.run(120)), (model.shards().count(), WorkDone::default()));
+    }
+}
+
+#[test]
+fn no_team_is_handed_over_while_a_zone_is_lost() {
+    let mut model = small_machines(54);
+    (1..=54).step_by(3).for_each(|node| model.stop(node));
+    for shard in model.groups.values_mut() {
+        shard.elect(shard.voters().into_iter().find(|it| it.0 % 3 == 2));
+    }
+    assert_eq!(model.run(120), WorkDone::default());
 }

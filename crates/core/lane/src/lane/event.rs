@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tollgate_archive_rules::{StreamCursor, Written};
-use tollgate_directory::{Alarm, DirectoryCommand, MemoryUsage, Traffic};
+use tollgate_directory::{Alarm, DirectoryCommand, DiskUsage, MemoryUsage, Traffic};
 use tollgate_ledger::{Op, UploadOutcome};
 use tollgate_multiraft::disk::{Disk, DiskDone, History};
 use tollgate_payment::PaymentId;
@@ -62,10 +62,11 @@ pub enum LaneEvent {
     UnfitToLead(bool),
     /// The directory gives a group new witnesses only once its nodes have saved their addresses.
     SavedViewVersion(u64),
-    /// The node's version and commit. The lane only passes this and the next two on to the directory.
+    /// The node's version and commit. The lane only passes this and the next three on to the directory.
     Build(String),
     Traffic(Box<Traffic>),
     Alarms(Vec<Alarm>),
+    DiskUsage(DiskUsage),
 }
 
 impl<D: Disk + History + 'static> Lane<D> {
@@ -120,6 +121,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::SavedViewVersion(version) => self.report.saved_view_version = version,
             LaneEvent::Build(build) => self.report.build = build,
             LaneEvent::Traffic(traffic) => self.report.traffic = traffic,
+            LaneEvent::DiskUsage(disk) => self.report.disk = Some(disk),
             LaneEvent::Alarms(alarms) => self.report.alarms = alarms,
         }
     }

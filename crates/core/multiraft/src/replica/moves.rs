@@ -129,6 +129,9 @@ impl Mover {
                     MoveStep::Propose(GroupEntry::Retarget(silent))
                 })
             }
+            ChangeKind::Drop(node) if membership.learner().is_some_and(|it| it.id.node == node) => {
+                replica_on(node).map(|learner| MoveStep::Propose(GroupEntry::Remove(learner)))
+            }
             ChangeKind::Drop(node) if !membership.is_joint() => match silent_voter_on(node) {
                 // If another voter has only just died, the group may yet need the one to be dropped.
                 Some(dead) if !can_spare(leader, dead, leader.now - since) => return Err(NotYet),

@@ -43,7 +43,7 @@ use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LE
 use crate::timeouts::{HAND_OVER_TEAM_AFTER, LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
-/// leaderships move only for a difference of this much.
+/// leaderships move only for a difference of this much. So do those in the leader zone, since the others are far away.
 const GRAVE: Duration = Duration::from_millis(50);
 /// A follower that is slower than this is given no leadership, even by a leader that is slower still. Its election would
 /// pause the shard for seconds, and a few of those would keep claims beyond their limit.
@@ -97,6 +97,8 @@ pub(super) struct MemberSlowness {
     slower_since: Option<Now>,
     /// See [`OwnSlowness::of_busy_leaders`]. Only an anchor has it.
     of_leaders: Option<Slowness>,
+    /// See [`OwnSlowness::is_in_leader_zone`].
+    is_in_leader_zone: Option<bool>,
     /// Until then rule 4 keeps this leader.
     settles_until: Now,
     /// Until then its commits count as slow.
@@ -172,7 +174,8 @@ impl MemberSlowness {
     pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
         let mut fit = self.quick_voters(leader, own);
         if let Some(usual) = self.of_leaders {
-            let is_calm = leader.now >= self.slow_commits_until;
+            // Commits across distant zones may never be quick, and the planner then moves a team only to the leader zone.
+            let is_calm = leader.now >= self.slow_commits_until || self.is_in_leader_zone == Some(false);
             fit.retain(|id| is_calm && self.expected(id.node).is_some_and(|it| !it.is_clearly_above(usual)));
             fit.extend((!own.is_clearly_above(usual)).then_some(leader.id));
         }
@@ -257,7 +260,7 @@ impl MemberSlowness {
         leader: Option<Leadership<D>>,
     ) -> Option<ReplicaId> {
         let of_leaders = own.and_then(|it| it.of_busy_leaders).filter(|_| matches!(stake, Stake::Team));
-        self.of_leaders = of_leaders;
+        (self.of_leaders, self.is_in_leader_zone) = (of_leaders, own.and_then(|it| it.is_in_leader_zone));
         let leader = leader.zip(own);
         self.expire(now, leader.as_ref().map(|(_, own)| own.stated));
         if leader.is_none() {
@@ -306,7 +309,7 @@ impl MemberSlowness {
         if quick.contains(&leader.id) {
             return Vec::new();
         }
-        let is_costly = group == GroupId::DIRECTORY || membership.is_moving();
+        let is_costly = group == GroupId::DIRECTORY || membership.is_moving() || self.is_in_leader_zone == Some(true);
         let least_gain = if is_costly { GRAVE } else { Duration::ZERO };
         let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
         let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);

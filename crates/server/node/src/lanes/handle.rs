@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use tollgate_admission::{CheckedBatch, LaneQueues};
 use tollgate_archiver::ArchivingLanes;
 use tollgate_directory::{
-    Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
+    Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, DiskUsage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
     ArchiveAnswer, HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, Read,
@@ -83,7 +83,8 @@ impl Lanes {
         self.tell_all(|| LaneEvent::Traffic(Box::new(traffic)));
     }
 
-    pub fn set_disk_full(&self, is_full: bool, snapshot_room: u64) {
+    pub fn set_disk(&self, usage: DiskUsage, is_full: bool, snapshot_room: u64) {
+        self.tell_all(|| LaneEvent::DiskUsage(usage));
         let snapshot_room = Some(snapshot_room / self.0.len() as u64);
         self.tell_all(|| LaneEvent::DiskSpace { is_full, snapshot_room });
     }

@@ -2,16 +2,21 @@
 //!
 //! Each node dials from a loopback address of its own, which tells the proxy who is calling. A cut stalls
 //! the bytes of one direction, as lost packets would, and closes nothing. What was sent meanwhile arrives
-//! late when the cut heals.
+//! late when the cut heals. The proxies can also delay what passes between zones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+/// How many reads one direction of a link may have on their way.
+const MOST_DELAYED: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
@@ -29,11 +34,13 @@ impl From<IpAddr> for Party {
 /// One direction of traffic: the sender and the receiver.
 type Direction = (Party, Party);
 type Cuts = watch::Receiver<BTreeSet<Direction>>;
+type Delays = watch::Receiver<BTreeMap<Direction, Duration>>;
 
 /// Dropping it closes every proxy.
 #[derive(Default)]
 pub struct Network {
     cuts: watch::Sender<BTreeSet<Direction>>,
+    delays: watch::Sender<BTreeMap<Direction, Duration>>,
     proxies: JoinSet<()>,
 }
 
@@ -51,11 +58,11 @@ impl Network {
         back: SocketAddr,
     ) -> std::io::Result<()> {
         let listener = TcpListener::bind(front).await?;
-        let cuts = self.cuts.subscribe();
+        let (cuts, delays) = (self.cuts.subscribe(), self.delays.subscribe());
         self.proxies.spawn(async move {
             let mut links = JoinSet::new();
             while let Ok((caller, from)) = listener.accept().await {
-                links.spawn(link(caller, back, (Party::Node(from.ip()), party), cuts.clone()));
+                links.spawn(link(caller, back, (Party::Node(from.ip()), party), cuts.clone(), delays.clone()));
                 while links.try_join_next().is_some() {}
             }
         });
@@ -64,6 +71,13 @@ impl Network {
 
     pub fn cut(&self, from: impl Into<Party>, to: impl Into<Party>) {
         self.cuts.send_modify(|cuts| _ = cuts.insert((from.into(), to.into())));
+    }
+
+    /// Delays each direction between parties of different zones by so much.
+    pub fn separate(&self, zones: Vec<(Party, String)>, delay: Duration) {
+        let pairs = zones.iter().flat_map(|from| zones.iter().map(move |to| (from, to)));
+        let apart = pairs.filter(|(from, to)| from.1 != to.1);
+        self.delays.send_replace(apart.map(|(from, to)| ((from.0, to.0), delay)).collect());
     }
 
     /// Ends the cuts that have both ends among `hosts`.
@@ -78,23 +92,28 @@ impl Network {
     }
 }
 
-async fn link(caller: TcpStream, back: SocketAddr, (from, to): Direction, cuts: Cuts) -> std::io::Result<()> {
+async fn link(caller: TcpStream, back: SocketAddr, (from, to): Direction, cuts: Cuts, delays: Delays) -> std::io::Result<()> {
     let callee = TcpStream::connect(back).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((caller_says, to_caller), (callee_says, to_callee)) = (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(caller_says, to_callee, (from, to), cuts.clone()),
-        pump(callee_says, to_caller, (to, from), cuts),
+        pump(caller_says, to_callee, (from, to), cuts.clone(), delays.clone()),
+        pump(callee_says, to_caller, (to, from), cuts, delays),
     );
     Ok(())
 }
 
 /// Copies bytes in one direction. While that direction is cut, nothing passes, not even the end of the stream.
-async fn pump(mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, direction: Direction, mut cuts: Cuts) {
+async fn pump(mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, direction: Direction, mut cuts: Cuts, delays: Delays) {
     let mut buffer = vec![0; 64 << 10];
     loop {
         let length = source.read(&mut buffer).await.unwrap_or(0);
+        let delay = delays.borrow().get(&direction).copied();
+        if let Some(delay) = delay {
+            buffer.truncate(length);
+            return pump_late(buffer, (source, sink), direction, cuts, delay).await;
+        }
         let open = cuts.wait_for(|cuts| !cuts.contains(&direction)).await.is_ok();
         if !open || length == 0 || sink.write_all(&buffer[..length]).await.is_err() {
             return;
@@ -102,10 +121,39 @@ async fn pump(mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, direction: Di
     }
 }
 
+/// Like [`pump`], but it reads on while earlier bytes are on their way. The `first` have just been read.
+async fn pump_late(
+    first: Vec<u8>,
+    (mut source, mut sink): (OwnedReadHalf, OwnedWriteHalf),
+    direction: Direction,
+    mut cuts: Cuts,
+    delay: Duration,
+) {
+    let (sent, mut on_the_way) = mpsc::channel(MOST_DELAYED);
+    let read = async {
+        let (mut bytes, mut buffer) = (first, vec![0; 64 << 10]);
+        while sent.send((Instant::now() + delay, bytes)).await.is_ok() {
+            let length = source.read(&mut buffer).await.unwrap_or(0);
+            bytes = buffer[..length].to_vec();
+        }
+    };
+    let write = async {
+        while let Some((due, bytes)) = on_the_way.recv().await {
+            sleep_until(due).await;
+            let open = cuts.wait_for(|cuts| !cuts.contains(&direction)).await.is_ok();
+            if !open || bytes.is_empty() || sink.write_all(&bytes).await.is_err() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        () = read => {}
+        () = write => {}
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::{net::TcpSocket, time::timeout};
 
     use super::*;

@@ -1,9 +1,12 @@
 //! Injecting faults into nodes, and ending them.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rand::RngExt;
 
 use super::Harness;
+use crate::faults::network::Party;
 
 impl Harness {
     /// The nodes that have a process.
@@ -83,6 +86,14 @@ impl Harness {
     pub fn isolate(&mut self, nodes: &[usize]) {
         let others: Vec<_> = (0..self.cluster.nodes().len()).filter(|node| !nodes.contains(node)).collect();
         self.cut(nodes, &others);
+    }
+
+    /// Delays all that passes between the nodes and witnesses of different zones, for good. Clients stay near to all.
+    pub fn separate_zones(&mut self, round_trip: Duration) {
+        let nodes = self.cluster.nodes().iter().map(|it| (Party::Node(it.peer_listen.ip()), it.zone.clone()));
+        let witnesses = (0..).zip(self.cluster.witnesses()).map(|(n, it)| (Party::Witness(n), it.zone.clone()));
+        self.network.separate(nodes.chain(witnesses).collect(), round_trip / 2);
+        self.note(format_args!("a round trip between zones takes {round_trip:?}"));
     }
 
     /// Ends the cuts between these nodes.

@@ -27,6 +27,7 @@ mod no_majority;
 mod old_ledger;
 mod partition;
 mod pause;
+mod regions;
 mod relays;
 mod reshard_faults;
 mod restore;
@@ -61,6 +62,7 @@ pub const ALL: &[Scenario] = &[
     no_majority::SCENARIO,
     lost_majority::SCENARIO,
     zone_loss::SCENARIO,
+    regions::SCENARIO,
     bad_days::ZONE_AND_STORE,
     bad_days::LOSS_AND_RESTART,
     kill_all::SCENARIO,

@@ -34,7 +34,7 @@ async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usiz
     cluster.wait_until_archived().await;
     cluster.back_up().await;
 
-    let mut settings = status.settings;
+    let mut settings = status.settings.clone();
     settings.split_coins = 3;
     eventually("the setting", async || cluster.admin(kept).configure(&settings).await.ok()).await;
     let has_split = async || cluster.shards().await.len() >= status.shards.len() + sources.len();

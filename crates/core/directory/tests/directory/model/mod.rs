@@ -33,8 +33,15 @@ pub struct SimulatedCluster {
     pub load: f64,
     pub noise: f64,
     pub hot_slots: BTreeMap<u16, f64>,
+    pub busy_slot: Option<(u16, f64)>,
     pub memory_limits: BTreeMap<NodeId, u64>,
+    /// What nodes use besides their replicas.
+    pub other_memory: BTreeMap<NodeId, u64>,
+    /// A replica takes twice its memory of these.
+    pub disk_sizes: BTreeMap<NodeId, u64>,
     pub full_disks: BTreeSet<NodeId>,
+    /// Nodes whose learners are alive, and copy nothing.
+    pub stalling: BTreeSet<NodeId>,
     /// What nodes raise besides.
     pub raised: Vec<Alarm>,
     /// Nodes that never save their views.
@@ -104,8 +111,12 @@ impl SimulatedCluster {
             load: 50_000.0,
             noise: 0.1,
             hot_slots: BTreeMap::new(),
+            busy_slot: None,
             memory_limits: BTreeMap::new(),
+            other_memory: BTreeMap::new(),
+            disk_sizes: BTreeMap::new(),
             full_disks: BTreeSet::new(),
+            stalling: BTreeSet::new(),
             raised: Vec::new(),
             not_saving: BTreeSet::new(),
             slow: BTreeSet::new(),
@@ -250,7 +261,10 @@ impl SimulatedCluster {
     }
 
     fn hot_slots_of(&self, shard: &SimulatedShard) -> impl Iterator<Item = (u32, f64)> {
+        // A busy slot's load lies on many IDs, and a hot one's on a single coin.
         let slots = self.hot_slots.iter().map(|(&slot, &load)| (u32::from(slot) << 16, load));
+        let spread = |(slot, load): (u16, f64)| (0..256).map(move |it| (u32::from(slot) << 16 | it << 8, load / 256.0));
+        let slots = slots.chain(self.busy_slot.into_iter().flat_map(spread));
         slots.filter(|&(first, _)| shard.share() > 0.0 && shard.route.range.contains_prefix(first))
     }
 
@@ -265,7 +279,12 @@ impl SimulatedCluster {
             ((below / self.true_load(shard) - 0.5).abs(), at)
         };
         let best = (1..64).map(lopsidedness).min_by(|a, b| a.0.total_cmp(&b.0));
-        best.filter(|&(off_centre, _)| off_centre <= 0.25).map(|(_, at)| at)
+        let in_slot = || {
+            let spots = Vec::from_iter(self.hot_slots_of(shard));
+            self.busy_slot.filter(|_| spots.len() > 1).map(|_| spots[spots.len() / 2].0)
+        };
+        let boundary = best.filter(|&(off_centre, _)| off_centre <= 0.25).map(|(_, at)| at & 0xffff_0000);
+        boundary.filter(|&at| at > range.first).or_else(in_slot)
     }
 
     pub fn step(&mut self) {
@@ -278,6 +297,9 @@ impl SimulatedCluster {
             shard.route.membership.nodes().for_each(|node| held.entry(node).or_default().push(group));
             if let Some(learner) = shard.route.membership.learner() {
                 *receiving.entry(learner.id.node).or_default() += 1;
+                if self.stalling.contains(&learner.id.node) {
+                    shard.copying_since = self.now;
+                }
             }
         }
         self.most_receiving = receiving.into_values().fold(self.most_receiving, usize::max);
@@ -321,10 +343,34 @@ impl SimulatedCluster {
         }
     }
 
+    pub fn usage(&self, node: NodeId) -> (MemoryUsage, DiskUsage) {
+        self.usage_of(node, self.groups.values())
+    }
+
+    fn usage_of<'a>(&self, node: NodeId, shards: impl Iterator<Item = &'a SimulatedShard>) -> (MemoryUsage, DiskUsage) {
+        let (mut in_memory, mut on_disk) = (0, 0);
+        for shard in shards {
+            let bytes = shard.coins * BYTES_PER_COIN;
+            match shard.route.membership.on(node) {
+                Some(member) if member.voter => (in_memory, on_disk) = (in_memory + bytes, on_disk + 2 * bytes),
+                Some(_) => on_disk += shard.copied_bytes(self.now).min(bytes),
+                None => {}
+            }
+        }
+        let of = |figures: &BTreeMap<NodeId, u64>| figures.get(&node).copied();
+        let used_bytes = in_memory + of(&self.other_memory).unwrap_or(0);
+        let size = if self.full_disks.contains(&node) { 0 } else { of(&self.disk_sizes).unwrap_or(1 << 50) };
+        let disk = DiskUsage {
+            free_bytes: size.saturating_sub(on_disk),
+            reserve_bytes: 100_000_000,
+            bytes_per_checkpoint_byte: 2,
+            other_bytes_per_replica: 0,
+        };
+        (MemoryUsage { used_bytes, limit_bytes: of(&self.memory_limits).unwrap_or(0) }, disk)
+    }
+
     fn lane_report(&mut self, node: NodeId, (lane, lanes): (u8, u8), held: &[GroupId]) -> LaneReport {
-        let used_bytes = held.iter().map(|group| self.groups[group].coins * BYTES_PER_COIN).sum();
-        let memory =
-            MemoryUsage { used_bytes, limit_bytes: self.memory_limits.get(&node).copied().unwrap_or(0) };
+        let (memory, disk) = self.usage_of(node, held.iter().map(|group| &self.groups[group]));
         let report = |group: &GroupId| {
             let noise = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
             let shard = &self.groups[group];
@@ -345,7 +391,7 @@ impl SimulatedCluster {
                 finished_below: Expiry(self.now.as_secs() as u32),
                 horizon: Expiry(self.now.as_secs() as u32),
                 split_by_coins: None,
-                split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
+                split_by_load: (!self.hot_slots.is_empty() || self.busy_slot.is_some()).then(|| self.split_by_load(shard)).flatten(),
                 slow_voters: shard.voters().into_iter().filter(|it| self.slow.contains(it)).collect(),
                 roster: shard.roster,
                 state,
@@ -356,7 +402,7 @@ impl SimulatedCluster {
             Alarm { kind: AlarmKind::DiskNearlyFull, node: Some(node), group: None, message: String::new() };
         let mut alarms = Vec::from_iter(self.full_disks.contains(&node).then_some(full));
         alarms.extend(self.raised.iter().filter(|it| it.node == Some(node)).cloned());
-        LaneReport { memory, replicas, alarms, ..LaneReport::default() }
+        LaneReport { memory, disk: Some(disk), replicas, alarms, ..LaneReport::default() }
     }
 
     fn handle(&mut self, node: NodeId, event: AgentEvent) {

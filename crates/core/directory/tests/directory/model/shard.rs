@@ -15,8 +15,10 @@ pub struct SimulatedShard {
     pub roster: Option<RosterReport>,
     /// It ignores orders, as while a split is open.
     pub is_stuck: bool,
-    /// When its learner was added.
-    copying_since: Now,
+    /// How long a learner waits for its first byte.
+    pub wait_for_checkpoint_s: u64,
+    /// When its learner began to copy.
+    pub copying_since: Now,
 }
 
 /// What the groups have done.
@@ -32,7 +34,7 @@ pub struct WorkDone {
 
 impl SimulatedShard {
     pub fn new(route: Route, coins: u64) -> Self {
-        Self { route, coins, roster: None, is_stuck: false, copying_since: Now::ZERO }
+        Self { route, coins, roster: None, is_stuck: false, wait_for_checkpoint_s: 0, copying_since: Now::ZERO }
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
@@ -78,12 +80,12 @@ impl SimulatedShard {
                 membership.leaving = from.map(|from| membership.on(from).expect("a member leaves").id);
                 let id = ReplicaId { serial: membership.version, node: to };
                 membership.members.push(Member { id, voter: false, added_during: None });
-                self.copying_since = now;
+                self.copying_since = now + Duration::from_secs(self.wait_for_checkpoint_s);
                 work.copies += 1;
             }
             ChangeKind::Drop(node) => {
                 self.remove(node);
-                work.drops += 1;
+                work.drops += u32::from(learner != Some(node));
             }
             ChangeKind::Lead(node) => {
                 assert!(self.voters().contains(&node), "{order:?} names no voter");
@@ -140,7 +142,7 @@ impl SimulatedShard {
     }
 
     pub fn copied_bytes(&self, now: Now) -> u64 {
-        ((now - self.copying_since).as_secs_f64() * SNAPSHOT_BYTES_PER_S) as u64
+        (now.saturating_sub(self.copying_since).as_secs_f64() * SNAPSHOT_BYTES_PER_S) as u64
     }
 
     pub fn elect(&mut self, leader: Option<NodeId>) {
