@@ -1,6 +1,6 @@
 # Follow or scatter
 
-- **Decision:** Wallets place a payment in the slot of its first input, but scatter a payout of more than eight outputs.
+- **Decision:** Wallets place a payment in the slot of its first input, but scatter a payout of more than eight outputs, and one other transfer in sixteen.
 - **Status:** Stands.
 - **Key figure:** That accepts at least 8% more than always scattering, and the fullest shard stayed within 1.10 times the mean.
 - **What lost:** Always scattering, and always following, under which the fullest shard reached 1.39 times the mean.
@@ -52,3 +52,15 @@ new coin in seven.
 We keep the wallets' rule. It depends on how clients behave: traffic with no wide payouts at all would
 drift as in the last column, and the directory would have to split and move to keep up. We have not run that for
 long with balancing on.
+
+## Money from one mint
+
+Those ledgers began evenly spread. A real one begins with one mint to a treasury. With no wide payouts, all 456,192 payments of 512 wallets then fell in one slot, and half of six nodes had no load. We made two changes.
+
+**One transfer in sixteen scatters.** After 11 hands half the money has left its slot, and after 50 all but 4%. By arithmetic that costs a sixteenth of what always scattering does. The benchmark's generator does not mix, so its workloads mean what they did.
+
+We first meant to choose by the first input's ID, or by the nonce. But a caller who gives a nonce and an expiry relies on getting the same payment again, and would get another after an upgrade of the SDK.
+So only a transfer whose nonce is drawn at random mixes. Rust's `Draft` cannot tell that its nonce was replaced, so there the caller asks, as the wallet and the index do.
+
+**The planner cuts a slot** whose shard has more load than one node should lead. That helps old clients too. Payments inside a cut slot land on any of its shards, so they pay for claims, and clients that route by slot often miss.
+Two things in the measure of heat had to change for such narrow shards. Its allowance for noise now shrinks with the width, and the parts of a hot shard each inherit half its weight, and not its heat.

@@ -18,6 +18,8 @@ const (
 	MaxReferenceBytes = 64
 )
 
+const scatterOneIn = 16
+
 // A payment with more outputs than this is scattered, so that a payout does not crowd one shard.
 const maxOutputsThatFollow = 8
 
@@ -70,16 +72,24 @@ type Draft struct {
 	Reference []byte
 	// Key is how the index knows a transfer, or zero. The ledger gives it no meaning.
 	Key [16]byte
+
+	// While Nonce is this one, which is not zero, Seal scatters the payment. A caller who sets a nonce always gets the same payment.
+	scatterWith uint64
 }
 
 // Transfer spends the inputs whole. The two sums must be equal in each asset.
+// Unless you set its Nonce, one in sixteen is sealed with [Scatter], so that money spreads over the shards.
 func Transfer(inputs []Coin, outputs []Output, expiry time.Time) Draft {
 	placement := Follow
 	if len(outputs) > maxOutputsThatFollow {
 		placement = Scatter
 	}
 	// A larger nonce marks a wallet's receipt.
-	return Draft{Placement: placement, Nonce: rand.Uint64N(1 << 40), Expiry: expiry, Inputs: inputs, Outputs: outputs}
+	draft := Draft{Placement: placement, Nonce: rand.Uint64N(1 << 40), Expiry: expiry, Inputs: inputs, Outputs: outputs}
+	if draft.Nonce%scatterOneIn == 0 {
+		draft.scatterWith = draft.Nonce
+	}
+	return draft
 }
 
 // Mint makes new money. Each call gives another mint, since the nonce is random.
@@ -135,6 +145,10 @@ func (d Draft) Seal() (*Payment, error) {
 	if err := cmp.Or(d.checkHeader(len(d.Reference), len(d.Inputs), len(d.Outputs)), d.checkShape(), d.checkMoney()); err != nil {
 		return nil, err
 	}
+	if d.scatterWith != 0 && d.scatterWith == d.Nonce {
+		d.Placement = Scatter
+	}
+	d.scatterWith = 0
 	return seal(d.clone()), nil
 }
 

@@ -38,3 +38,20 @@ func TestEachAssetHasItsIssuerAndItsRedeemer(t *testing.T) {
 		same(t, []Owner{mint.Signers(ledger)[0], redemption.Signers(ledger)[1]}, want)
 	}
 }
+
+func TestTransfersLeaveTheirSlotNowAndThenUnlessTheyAreGivenANonce(t *testing.T) {
+	owner, expiry := testKey(1).Owner(), time.Now()
+	inputs, outputs := []Coin{{Owner: owner, Amount: 2}}, []Output{{Owner: owner, Amount: 2}}
+	scattered, repeats := 0, map[PaymentID]bool{}
+	for range 3200 {
+		draft := Transfer(inputs, outputs, expiry)
+		if id := must(draft.Seal()).ID(); id[0] != 0 || id[1] != 0 {
+			scattered++
+		}
+		draft.Nonce = 16
+		repeats[must(draft.Seal()).ID()] = true
+	}
+	if scattered < 100 || scattered > 320 || len(repeats) != 1 {
+		t.Errorf("%d scattered, and one nonce gave %d payments", scattered, len(repeats))
+	}
+}

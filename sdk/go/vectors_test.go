@@ -71,7 +71,10 @@ func TestValidPayments(t *testing.T) {
 			f := v.Fields
 			kind := Kind(slices.Index([]string{"transfer", "mint", "redeem", "seize"}, f.Kind))
 			placement := Placement(slices.Index([]string{"scatter", "follow"}, f.Placement))
-			draft := Draft{kind, placement, f.Nonce, time.Unix(f.Expiry, 0), f.Inputs, f.Outputs, f.Reference, [16]byte(append(f.Key, make([]byte, 16)...))}
+			draft := Draft{
+				Kind: kind, Placement: placement, Nonce: f.Nonce, Expiry: time.Unix(f.Expiry, 0), Inputs: f.Inputs, Outputs: f.Outputs,
+				Reference: f.Reference, Key: [16]byte(append(f.Key, make([]byte, 16)...)),
+			}
 			signed := must(draft.Sign(testLedger, testKey(2), testKey(1), testKey(0)))
 			same(t, signed.ID(), v.ID)
 			same(t, signed.Signers(testLedger), v.Signers)

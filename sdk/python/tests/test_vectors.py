@@ -173,3 +173,12 @@ def test_each_asset_has_its_issuer_and_its_redeemer() -> None:
         assert [it.signers(ledger)[-1] for it in (mint, Payment.redeem(mint.coins))] == expected
     with pytest.raises(ValueError, match="no asset USD"):
         Payment.mint([Output(two, 1, "USD")]).sign(ledger, *KEYS)
+
+
+def test_transfers_leave_their_slot_now_and_then_unless_they_are_given_a_nonce() -> None:
+    outputs = [Output(SecretKey.generate().public, 2)]
+    coins = Payment.mint(outputs).coins
+    drawn = [Payment.transfer(coins, outputs).placement for _ in range(3200)]
+    given = {Payment.transfer(coins, outputs, expiry=1, nonce=it).placement for it in range(3200)}
+    assert 100 < drawn.count(Placement.SCATTER) < 320
+    assert given == {Placement.FOLLOW}

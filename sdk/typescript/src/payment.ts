@@ -10,6 +10,8 @@ import { policiesOf, prove, type Signer } from "./signer.js";
 
 /** A payment with more outputs than this is scattered, so that a payout does not crowd one shard. */
 const MAX_OUTPUTS_THAT_FOLLOW = 8;
+/** So is one transfer in this many, unless it is given a nonce, so that money spreads over the shards. */
+const SCATTER_ONE_IN = 16n;
 const DOMAIN = Buffer.from("\x23tollgate/payment/v1");
 
 /** What one must know of a ledger to sign for it. */
@@ -224,6 +226,7 @@ function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly 
   // A transfer's nonce has 40 bits, since a larger one marks a wallet's receipt.
   const bits = kind === "transfer" || kind === "seize" ? 40 : 64;
   const nonce = options.nonce ?? BigInt.asUintN(bits, randomBytes(8).readBigUInt64BE());
-  const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
+  const mixes = kind === "transfer" && options.nonce === undefined && nonce % SCATTER_ONE_IN === 0n;
+  const placement = kind === "mint" || mixes || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
 }

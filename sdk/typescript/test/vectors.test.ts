@@ -173,6 +173,17 @@ test("two payments that are alike are two, unless they are given one nonce", () 
   }
 });
 
+test("transfers leave their slot now and then, unless they are given a nonce", () => {
+  const { owner } = SecretKey.generate();
+  const mint = Payment.mint([{ owner, amount: 2n }], { expiry: 1 });
+  const leaves = (nonce?: bigint) =>
+    Payment.transfer(mint.coins, mint.coins, { expiry: 1, nonce }).id.slice(0, 4) !== mint.id.slice(0, 4);
+  const tries = Array.from({ length: 3200 }, (_, number) => BigInt(number));
+  const scattered = tries.filter(() => leaves()).length;
+  assert.ok(100 < scattered && scattered < 320);
+  assert.ok(!tries.some(leaves));
+});
+
 test("assets are never added", () => {
   const [{ owner }, bob] = [SecretKey.generate(), SecretKey.generate().owner];
   const coins = ["", "EUR", "USD"].flatMap(

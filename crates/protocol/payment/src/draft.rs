@@ -6,6 +6,8 @@ use crate::{Expiry, Input, InvalidPayment, Output, Payment, PaymentKind, Placeme
 /// A payment with more outputs than this is placed by its digest, so that one slot does not gather all the
 /// coins.
 const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
+/// See [`Draft::mixed`].
+const SCATTER_ONE_IN: u32 = 16;
 
 /// A payment's fields, not yet checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,7 +29,8 @@ pub struct Draft {
 pub const RANDOM_NONCES: std::ops::Range<u64> = 0..1 << 40;
 
 impl Draft {
-    /// A new transfer, with a random nonce. It is placed with its first input, unless it has very many outputs.
+    /// A new transfer, with a random nonce. It is placed with its first input, unless it has very many outputs
+    /// or is [mixed](Self::mixed).
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         Self { nonce: rand::random_range(RANDOM_NONCES), ..Self::repeatable_transfer(inputs, outputs) }
     }
@@ -71,6 +74,13 @@ impl Draft {
     /// Moves frozen owners' coins of one asset.
     pub fn seize(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         Self { kind: PaymentKind::Seize, ..Self::transfer(inputs, outputs) }
+    }
+
+    /// Scatters one time in sixteen, at random, so it is not for a draft that must be repeatable. Without this, all the money that
+    /// descends from one mint stays in one slot.
+    pub fn mixed(self) -> Self {
+        let scatters = rand::random_ratio(1, SCATTER_ONE_IN);
+        Self { placement: if scatters { Placement::Scatter } else { self.placement }, ..self }
     }
 
     /// The same draft with another expiry is a different payment, and both could be accepted.

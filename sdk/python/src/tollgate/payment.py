@@ -30,6 +30,7 @@ _INPUT = struct.Struct(">32sH32sQ")
 _OUTPUT = struct.Struct(">32sQ")
 _SIGNATURE_BYTES = 64
 _MOST_OUTPUTS_THAT_FOLLOW = 8
+_SCATTER_ONE_IN = 16
 
 
 class Kind(IntEnum):
@@ -129,9 +130,14 @@ class Payment:
         expiry: int | None = None,
         nonce: int | None = None,
     ) -> Self:
-        """Follows its first input, unless it is a wide payout."""
+        """Follows its first input, unless it is a wide payout.
+
+        Without a `nonce`, one in sixteen scatters too, so that money spreads over the shards.
+        """
         outputs = tuple(outputs)
-        placement = Placement.SCATTER if len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW else Placement.FOLLOW
+        mixes = nonce is None and secrets.randbelow(_SCATTER_ONE_IN) == 0
+        is_wide = len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW
+        placement = Placement.SCATTER if mixes or is_wide else Placement.FOLLOW
         # A larger nonce marks a wallet's receipt.
         nonce = _or_random(nonce, expiry, bits=40)
         return cls(

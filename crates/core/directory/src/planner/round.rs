@@ -266,7 +266,8 @@ impl<'a> PlanningRound<'a> {
                 continue;
             }
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
-            let fit = |&node: &NodeId| hosts[node].wanted && cluster.may_lead(group, node);
+            let is_allowed = |node| cluster.settings.leader_zone.is_none() || cluster.is_in_leader_zone(node);
+            let fit = |&node: &NodeId| hosts[node].wanted && is_allowed(node) && cluster.may_lead(group, node);
             let rank = |node, extra| (!cluster.is_in_leader_zone(node), leader_load.at(node, group) + extra);
             let Some(successor) = group.voters().filter(fit).min_by_key(|&node| rank(node, 0)) else {
                 continue;

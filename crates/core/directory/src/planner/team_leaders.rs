@@ -70,8 +70,11 @@ impl TeamLeaders {
             seat.leader =
                 seat.held.first().and_then(|it| next_leader(it)).filter(|it| seat.nodes.contains(it));
         }
-        let pause = |node| if cluster.is_in_leader_zone(node) { PREFER_AGAIN_AFTER } else { CHOOSE_AGAIN_AFTER };
-        recent.0.retain(|&node, at| now < *at + pause(node));
+        recent.0.retain(|&node, at| match cluster.is_in_leader_zone(node) {
+            // One that has been down did not leave for being slow.
+            true => now < *at + PREFER_AGAIN_AFTER && hosts[node].steady,
+            false => now < *at + CHOOSE_AGAIN_AFTER,
+        });
         spread_over_zones(now, recent, cluster, &mut seats);
         for seat in seats {
             plan.chosen.extend(seat.groups.iter().filter_map(|&group| Some((group, seat.leader?))));

@@ -173,9 +173,12 @@ impl MemberSlowness {
     /// counts as slow, since the directory takes seconds to miss a dead node, and meanwhile finds it the idlest.
     pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
         let mut fit = self.quick_voters(leader, own);
-        if let Some(usual) = self.of_leaders {
-            // Commits across distant zones may never be quick, and the planner then moves a team only to the leader zone.
-            let is_calm = leader.now >= self.slow_commits_until || self.is_in_leader_zone == Some(false);
+        if self.is_in_leader_zone == Some(false) {
+            // The planner then hands over only to the leader zone, where any node is fit that would stay.
+            let would_stay = |its| Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER.min(GRAVE + own.into());
+            fit.extend(leader.membership.voters().filter(|id| self.expected(id.node).is_some_and(would_stay)));
+        } else if let Some(usual) = self.of_leaders {
+            let is_calm = leader.now >= self.slow_commits_until;
             fit.retain(|id| is_calm && self.expected(id.node).is_some_and(|it| !it.is_clearly_above(usual)));
             fit.extend((!own.is_clearly_above(usual)).then_some(leader.id));
         }
@@ -222,7 +225,8 @@ impl MemberSlowness {
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
         let own =
             own.filter(|own| own.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)?;
-        (stake.time_to_be_sure(own.into(), its.into()) <= WINNER_LEAVES_WITHIN).then_some(quickest)
+        let stays = self.is_in_leader_zone == Some(true) && Duration::from(own) <= GRAVE + its.into();
+        (!stays && stake.time_to_be_sure(own.into(), its.into()) <= WINNER_LEAVES_WITHIN).then_some(quickest)
     }
 
     pub fn stands_aside(&self, now: Now) -> bool {

@@ -21,6 +21,7 @@ pub const FOUNDED_S: u32 = 1_800_000_000;
 const STEP: Duration = Duration::from_millis(1);
 /// In the first step of a beat followers take their clients' requests. Leaders have their round in the second, and make entries in the third.
 const BEAT_STEPS: u32 = 6;
+pub const BEATS_PER_S: usize = 1000 / BEAT_STEPS as usize;
 const FRAME_HEADER_BYTES: usize = 14;
 
 struct Node {
@@ -89,7 +90,7 @@ impl Cluster {
             let origin = Origin { node: NodeId(id), incarnation: Incarnation(id.into()), lane: 0, lanes: 1 };
             let wall_clock = wall_clock(Now::ZERO);
             let config = LaneConfig { origin, seed: id.into(), wall_clock, tuning: tuning.clone() };
-            let (disk, view) = (QuickDisk::with_room_for(100_000), genesis.view());
+            let (disk, view) = (QuickDisk::with_room_for(5_400_000 / nodes.max(54)), genesis.view());
             let lane =
                 Lane::start(config, &view, &genesis, disk.clone(), Now::ZERO, GroupReplay::run_in_turn)
                     .unwrap();

@@ -5,6 +5,7 @@
 //!
 //! Two arguments give another number of nodes, and of payments for each node in each beat. The defaults make 500,000 a second.
 //! A third delays each request and reply by so many milliseconds, to show what a payment costs when the cluster is slow.
+//! With no payments, it shows what a node costs at rest.
 
 mod cluster;
 mod disk;
@@ -12,7 +13,7 @@ mod disk;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_payment::{Amount, ClientRequest, Draft, Expiry, Input, Output, Payment, PaymentId, PublicKey};
 
-use crate::cluster::{Cluster, Costs, FOUNDED_S};
+use crate::cluster::{BEATS_PER_S, Cluster, Costs, FOUNDED_S};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,6 +44,20 @@ fn transfer(random: &mut StdRng, coins: &mut Vec<Input>) -> Payment {
     sealed(Draft::repeatable_transfer(inputs, vec![output(random, 1000), output(random, sum - 1000)]))
 }
 
+fn measure_rest(mut cluster: Cluster, nodes: usize) {
+    const SECONDS: usize = 6;
+    let run = |cluster: &mut Cluster| (0..SECONDS * BEATS_PER_S).for_each(|_| cluster.beat());
+    run(&mut cluster);
+    cluster.begin_measuring();
+    run(&mut cluster);
+    let Costs { leaders, followers, traffic, .. } = cluster.costs;
+    let each = |total: u64| total as f64 / (nodes * SECONDS) as f64;
+    println!("A node at rest, in a second: {:.0} µs", each((leaders + followers).as_micros() as u64));
+    for (kind, (messages, bytes)) in traffic {
+        println!("  {kind}: {:.1} messages and {:.0} bytes", each(messages), each(bytes));
+    }
+}
+
 fn main() {
     let argument = |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("a number"));
     let (nodes, payments, delay_ms) = (argument(1, 54), argument(2, 56), argument(3, 0));
@@ -50,6 +65,9 @@ fn main() {
     let (mut cluster, mut random, mut coins) = (Cluster::new(nodes), StdRng::seed_from_u64(1), Vec::new());
     let owner = output(&mut random, 100_000);
     (0..200).for_each(|_| cluster.beat());
+    if payments == 0 {
+        return measure_rest(cluster, nodes);
+    }
     for _ in 0..warming_beats + MEASURED_BEATS {
         for _ in 0..nodes * payments / PAYMENTS_FOR_EACH_MINT {
             let mint = sealed(Draft::mint(random.random(), vec![owner; OUTPUTS_OF_A_MINT]));

@@ -273,7 +273,7 @@ impl Wallet {
         let needed = payees.iter().map(|payee| u128::from(payee.amount.get())).sum();
         let draft = |inputs, change| {
             let outputs = payees.iter().copied().chain(change).collect();
-            Draft { reference: reference.into(), ..Draft::transfer(inputs, outputs) }
+            Draft { reference: reference.into(), ..Draft::transfer(inputs, outputs).mixed() }
         };
         self.spend(needed, None, draft).await
     }

@@ -123,7 +123,7 @@ impl Wallet {
             return Ok(None);
         }
         let change = change.map(|amount| self.output(self.owner(), amount));
-        let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
+        let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect()).mixed();
         unless_beaten(self.send(Draft { reference: reference.into(), ..draft }, None).await)
     }
 

@@ -205,7 +205,7 @@ fn make_bodies(wants: Vec<Want<'_>>, mut pool: Pool, expiry: Expiry, verdicts: &
         let pieces = pool::split(change, unserved_each + order.later.1, amount.get());
         outputs.extend(pieces.map(|amount| Output { amount, ..own }));
         let (nonce, reference, key) = (order.nonce, order.reference.clone(), Some(order.key));
-        let draft = Draft { nonce, reference, key, ..Draft::repeatable_transfer(inputs, outputs) };
+        let draft = Draft { nonce, reference, key, ..Draft::repeatable_transfer(inputs, outputs).mixed() };
         verdicts[position] = Verdict::New(draft.expiring(expiry).seal()?);
     }
     Ok(())
