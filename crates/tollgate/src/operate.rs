@@ -165,7 +165,7 @@ pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: Remov
 /// Show or change the settings of the whole cluster
 #[derive(clap::Args)]
 #[command(after_long_help = "Settings:
-  balancing          whether to even out the work; drains and repairs go on regardless
+  balancing          whether to even out the work and relieve full nodes; drains and repairs go on regardless
   split_coins        a shard with more coins than this is split
   max_lifetime_s     how far ahead a payment's expiry may lie
   horizon_grace_s    how long after its expiry a payment is answered for without the archive

@@ -14,7 +14,7 @@ use crate::{NodeLifecycle, NodeRecord, extended::encode_extended};
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Whether to even out the work. Drains, repairs and splits for size go on regardless.
+    /// Whether to even out the work, and to relieve full nodes. Drains, repairs and splits for size go on regardless.
     pub balancing: bool,
     /// A shard with more coins than this is split.
     pub split_coins: u64,

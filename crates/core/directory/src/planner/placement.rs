@@ -224,9 +224,12 @@ impl<'a> DraftPlacement<'a> {
     }
 
     fn may_hold(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> bool {
+        let has_room = || self.rooms.lack(node, group, fill).is_none();
         self.cluster.hosts[node].wanted
-            && self.rooms.lack(node, group, fill).is_none()
-            && (group.has_voter_on(node) || !self.progress.avoids(group, node))
+            && match group.has_voter_on(node) {
+                true => !self.cluster.settings.balancing || has_room(),
+                false => !self.progress.avoids(group, node) && has_room(),
+            }
     }
 
     fn may_take(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> bool {
