@@ -141,6 +141,7 @@
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [Explaining an incident without the directory](roll-call.md)
 - [Raising the format while payments flow](rolling-upgrades.md)
+- [Room, and moves that stall](room.md)
 - [One turn of a lane for each round of packets](rounds.md)
 - [Routing requests to their homes](routing.md)
 - [Salvage and the follower](salvage.md)

@@ -8,8 +8,8 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Alarm, AlarmKind, ClusterStatus, Error, MoveStatus, NodeState, NodeStatus, RaiseSchedule, RollCall, ShardStatus, TrafficStatus,
-    WitnessLifecycle, WitnessStatus, ZoneStatus,
+    Alarm, AlarmKind, ClusterStatus, Error, MoveStatus, NodeState, NodeStatus, RaiseSchedule, RollCall,
+    ShardStatus, TrafficStatus, WitnessLifecycle, WitnessStatus, ZoneStatus,
 };
 use tollgate_client::ConnectArgs;
 use tollgate_topology::{ClusterFormat, NodeId};
@@ -90,11 +90,20 @@ pub async fn run(args: Args) -> Result<()> {
     let is_plain = |node: &NodeStatus| node.up && node.state == NodeState::Active;
     if !args.all && status.nodes.len() > FEW_ROWS {
         println!();
-        print_table(["ZONE", "NODES", "UP", "LEADS", "LOAD", "FULLEST"], status.zones.iter().map(|it| zone_row(it, &status)));
+        print_table(
+            ["ZONE", "NODES", "UP", "LEADS", "LOAD", "FULLEST"],
+            status.zones.iter().map(|it| zone_row(it, &status)),
+        );
     }
     print_list(header, &status.nodes, args.all, is_plain, node_row);
     let header = ["WITNESS", "ID", "ZONE", "STATE", "GROUPS", "SYNC", "ADDRESS"];
-    print_list(header, &status.witnesses, args.all, |it| it.up, |it| witness_row(it, status.groups_of(it.id)));
+    print_list(
+        header,
+        &status.witnesses,
+        args.all,
+        |it| it.up,
+        |it| witness_row(it, status.groups_of(it.id)),
+    );
     if args.shards || args.all || status.shards.len() <= FEW_ROWS {
         println!();
         let rows = status.groups().map(shard_row);

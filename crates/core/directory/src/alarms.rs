@@ -107,9 +107,9 @@ fn of_room(cluster: &ClusterModel) -> Vec<Alarm> {
     let (hosts, (rooms, stuck)) = (&cluster.hosts, Rooms::foreseen(cluster));
     let mut held = hosts.each(Vec::new());
     cluster.groups.iter().for_each(|group| group.members().for_each(|node| held[node].push(group)));
-    let at_risk = hosts
-        .wanted()
-        .filter_map(|it| Some((it.id, rooms.clone().evacuate(it.id, held[it.id].iter().copied(), Fill::Tight)?)));
+    let at_risk = hosts.wanted().filter_map(|it| {
+        Some((it.id, rooms.clone().evacuate(it.id, held[it.id].iter().copied(), Fill::Tight)?))
+    });
     let mut by_zone = BTreeMap::new();
     for (node, Shortfall { resource, replicas, bytes }) in stuck.into_iter().chain(at_risk) {
         let (host, mib) = (&hosts[node], bytes.div_ceil(1 << 20));

@@ -113,7 +113,14 @@ impl<'a> ClusterModel<'a> {
         };
         let (groups, has_team_leaders) =
             (view.routes().map(group).collect(), view.has_team_leaders(replication, 1));
-        Self { view, settings: &view.settings, hosts, groups, has_team_leaders, has_outage: monitor.has_outage }
+        Self {
+            view,
+            settings: &view.settings,
+            hosts,
+            groups,
+            has_team_leaders,
+            has_outage: monitor.has_outage,
+        }
     }
 
     pub fn is_in_leader_zone(&self, node: NodeId) -> bool {
@@ -132,7 +139,9 @@ impl<'a> ClusterModel<'a> {
 
     /// Like [`Self::loads`], but a team that is meant to have one leader shares that leader's load, so that only teams are compared.
     pub fn comparable_loads(&self, weigh: impl Fn(&GroupInfo) -> u64) -> PerNode<u64> {
-        let is_shared = |group: &GroupInfo| self.has_team_leader(group.voters()) || group.voters().any(|it| self.is_in_leader_zone(it));
+        let is_shared = |group: &GroupInfo| {
+            self.has_team_leader(group.voters()) || group.voters().any(|it| self.is_in_leader_zone(it))
+        };
         let mut loads = self.loads(|group| if is_shared(group) { 0 } else { weigh(group) });
         for group in self.groups.iter().filter(|group| is_shared(group)) {
             let weight = weigh(group);

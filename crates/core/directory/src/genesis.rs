@@ -220,7 +220,8 @@ impl Genesis {
         for route in routes.iter_mut().filter(|route| route.group != GroupId::DIRECTORY) {
             let chosen = route.leader.and_then(|it| leaders.get(&it).copied());
             let preferred = route.membership.nodes().find(|&it| view.is_in_leader_zone(it) == Some(true));
-            route.leader = preferred.or(chosen.filter(|&it| route.membership.on(it).is_some())).or(route.leader);
+            route.leader =
+                preferred.or(chosen.filter(|&it| route.membership.on(it).is_some())).or(route.leader);
         }
         routes
     }

@@ -10,8 +10,8 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, NodeId, Now, Route, Timestamp};
 
 use crate::{
-    Alarm, DiskUsage, LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport, ReplicaState, Traffic,
-    View, timeouts::DOWN_AFTER,
+    Alarm, DiskUsage, LaneReport, MemoryUsage, NodeLifecycle, NodeRecord, Origin, ReplicaReport,
+    ReplicaState, Traffic, View, timeouts::DOWN_AFTER,
 };
 
 /// A node that has been up for this long may be given leaderships.
@@ -121,7 +121,16 @@ impl GroupFigures {
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
         let (nodes, joined, last_in_outage, has_outage, groups, unreported) = Default::default();
-        Self { began: now, nodes, joined, last_in_outage, has_outage, groups, unreported, sample_at: now + SAMPLE_EVERY }
+        Self {
+            began: now,
+            nodes,
+            joined,
+            last_in_outage,
+            has_outage,
+            groups,
+            unreported,
+            sample_at: now + SAMPLE_EVERY,
+        }
     }
 
     pub fn record_report(&mut self, now: Now, origin: Origin, made_after: Now, lane_report: LaneReport) {
@@ -135,8 +144,9 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), LaneReplicas::default());
         replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
-        let LaneReport { build, memory, disk, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
-            lane_report;
+        let LaneReport {
+            build, memory, disk, traffic, stopping, alarms, wall_clock, saved_view_version, ..
+        } = lane_report;
         let heard = LastReport {
             incarnation,
             at: now,
@@ -163,7 +173,9 @@ impl ClusterMonitor {
         }) {
             return;
         }
-        let heat = nearest.map_or(RelativeLoad::NORMAL, |it| it.heat.after_split(it.report.route.range, report.route.range));
+        let heat = nearest.map_or(RelativeLoad::NORMAL, |it| {
+            it.heat.after_split(it.report.route.range, report.route.range)
+        });
         self.groups.insert(group, GroupFigures { report: report.clone(), leader, at: now, heat });
     }
 

@@ -98,7 +98,11 @@ impl<'a> Rooms<'a> {
     pub fn lack(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> Option<Resource> {
         let (host, is_there) = (&self.cluster.hosts[node], group.has_voter_on(node));
         let (mut taken, mut freed) = (self.size(node, group), Size::default());
-        if is_there { freed = self.changes[node].leaving } else { taken.add(self.changes[node].arriving) }
+        if is_there {
+            freed = self.changes[node].leaving
+        } else {
+            taken.add(self.changes[node].arriving)
+        }
 
         // A learner's snapshot may be half loaded, and would then count twice.
         if !is_there && group.route.membership.on(node).is_some() {
@@ -111,7 +115,8 @@ impl<'a> Rooms<'a> {
         let lacks_disk = match host.disk() {
             Some(disk) => {
                 let margin = if fill == Fill::Roomy { disk.reserve_bytes / 4 } else { 0 };
-                disk.free_bytes.saturating_add(freed.disk) < disk.reserve_bytes.saturating_add(margin + taken.disk)
+                disk.free_bytes.saturating_add(freed.disk)
+                    < disk.reserve_bytes.saturating_add(margin + taken.disk)
             }
             None => !is_there && host.is_disk_nearly_full(),
         };
@@ -131,14 +136,19 @@ impl<'a> Rooms<'a> {
         groups.sort_by_key(|group| Reverse(group.bytes()));
         for group in groups {
             let staying = Vec::from_iter(group.members().filter(|&it| it != node));
-            let mut takers =
-                hosts.wanted().map(|host| host.id).filter(|&it| it != node && hosts.admits(&staying, it)).peekable();
+            let mut takers = hosts
+                .wanted()
+                .map(|host| host.id)
+                .filter(|&it| it != node && hosts.admits(&staying, it))
+                .peekable();
             let Some(&first) = takers.peek() else { continue };
             if let Some(taker) = takers.find(|&it| self.lack(it, group, fill).is_none()) {
                 self.add(taker, group);
             } else if let Some(resource) = self.lack(first, group, fill) {
-                let (size, sum) =
-                    (self.size(first, group), shortfall.get_or_insert(Shortfall { resource, replicas: 0, bytes: 0 }));
+                let (size, sum) = (
+                    self.size(first, group),
+                    shortfall.get_or_insert(Shortfall { resource, replicas: 0, bytes: 0 }),
+                );
                 sum.replicas += 1;
                 sum.bytes += if sum.resource == Resource::Memory { size.memory } else { size.disk };
             }
@@ -155,7 +165,8 @@ impl<'a> Rooms<'a> {
             _ => 0,
         };
         let copies = hosts[node].disk().map_or(0, |disk| disk.bytes_per_checkpoint_byte);
-        let other_files = group.voters().filter_map(|it| hosts[it].disk()).map(|it| it.other_bytes_per_replica);
+        let other_files =
+            group.voters().filter_map(|it| hosts[it].disk()).map(|it| it.other_bytes_per_replica);
         let disk = group.bytes() * u64::from(copies) + other_files.min().unwrap_or(0);
         Size { memory: group.bytes(), disk: disk.saturating_sub(copied) }
     }

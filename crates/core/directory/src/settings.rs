@@ -62,8 +62,9 @@ impl Settings {
 
     /// The `leader_zone`, if none of these nodes could lead there.
     pub fn unknown_zone(&self, nodes: &[NodeRecord]) -> Option<&str> {
-        let mut hosts =
-            nodes.iter().filter(|it| it.lifecycle != NodeLifecycle::Removed && it.profile.role.hosts_shards());
+        let mut hosts = nodes
+            .iter()
+            .filter(|it| it.lifecycle != NodeLifecycle::Removed && it.profile.role.hosts_shards());
         self.leader_zone.as_deref().filter(|&zone| !hosts.any(|it| it.profile.zone == zone))
     }
 

@@ -210,7 +210,8 @@ impl View {
         fn lasting(route: &Route) -> impl PartialEq {
             (route.group, route.range, &route.membership)
         }
-        (&self.nodes, &self.credentials, &self.settings) == (&other.nodes, &other.credentials, &other.settings)
+        (&self.nodes, &self.credentials, &self.settings)
+            == (&other.nodes, &other.credentials, &other.settings)
             && (&self.revoked, &self.witnesses, &self.rotations)
                 == (&other.revoked, &other.witnesses, &other.rotations)
             && (self.format, &self.freezes) == (other.format, &other.freezes)

@@ -37,7 +37,13 @@ pub struct OwnSlowness {
 
 impl OwnSlowness {
     pub const fn steady(slowness: Slowness) -> Self {
-        Self { present: slowness, stated: slowness, has_bad_link: false, of_busy_leaders: None, is_in_leader_zone: None }
+        Self {
+            present: slowness,
+            stated: slowness,
+            has_bad_link: false,
+            of_busy_leaders: None,
+            is_in_leader_zone: None,
+        }
     }
 }
 

@@ -139,7 +139,8 @@ impl ViewFollower {
         self.mesh
             .set_teams(Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id)), view.format);
         let zone = view.node(self.id).map(|it| &it.profile.zone);
-        self.mesh.set_other_zones(view.nodes.iter().filter(|it| Some(&it.profile.zone) != zone).map(|it| it.id));
+        self.mesh
+            .set_other_zones(view.nodes.iter().filter(|it| Some(&it.profile.zone) != zone).map(|it| it.id));
         self.witnesses.set_addresses(witness_addresses(view));
         trust(&self.identity, view);
         self.witnesses.revoke(view.revoked_names().map(String::from).collect());

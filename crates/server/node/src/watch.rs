@@ -57,8 +57,12 @@ impl Watch {
                 other_bytes_per_replica = bytes / replicas.len().max(1) as u64;
             }
             let besides = if self.disk_reserve.is_some() { 1 } else { RESERVE_PER_CHECKPOINT_BYTE as u8 };
-            let usage =
-                DiskUsage { free_bytes, reserve_bytes, bytes_per_checkpoint_byte: 1 + besides, other_bytes_per_replica };
+            let usage = DiskUsage {
+                free_bytes,
+                reserve_bytes,
+                bytes_per_checkpoint_byte: 1 + besides,
+                other_bytes_per_replica,
+            };
             self.lanes.set_disk(usage, is_too_slow || free_bytes < reserve_bytes, snapshot_room);
             let alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
             self.report(RaisedAlarms {

@@ -360,7 +360,11 @@ impl Snapshot {
         page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
         let bytes = [("sent", mesh.bytes_sent), ("received", mesh.bytes_received)];
         page.family("peer_bytes", "Bytes exchanged with other nodes", "direction", bytes.map(counted))?;
-        page.counter("cross_zone_bytes", "Bytes sent on links to nodes in other zones", mesh.bytes_to_other_zones)?;
+        page.counter(
+            "cross_zone_bytes",
+            "Bytes sent on links to nodes in other zones",
+            mesh.bytes_to_other_zones,
+        )?;
         let messages = [
             ("sent", mesh.messages_sent),
             ("received", mesh.messages_received),

@@ -212,7 +212,9 @@ async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Setti
     if settings.leader_zone.is_some() && !view.format.uses(Settings::LEADER_ZONE_FORMAT) {
         return refuse("leader_zone needs format 27; run `tollgate upgrade` first".into());
     }
-    if let Some(zone) = settings.unknown_zone(&view.nodes).filter(|_| settings.leader_zone != view.settings.leader_zone) {
+    if let Some(zone) =
+        settings.unknown_zone(&view.nodes).filter(|_| settings.leader_zone != view.settings.leader_zone)
+    {
         return refuse(format!("no node that holds shards is in zone {zone}"));
     }
     order(&node, &headers, DirectoryCommand::Configure(settings)).await

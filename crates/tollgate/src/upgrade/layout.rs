@@ -42,9 +42,15 @@ pub fn lay_out(ledger: Ledger, old: &Inheritance, running: &[NodeRecord]) -> Res
     let found_by = |founders: Vec<&NodeRecord>| {
         let profiles = founders.iter().map(|it| it.profile.clone()).collect();
         let (replication, credentials) = (old.replication, old.credentials.clone());
-        let mut genesis =
-            Genesis::lay_out(ledger, TagKey([0; 16]), profiles, replication, credentials, old.settings.clone())
-                .ok()?;
+        let mut genesis = Genesis::lay_out(
+            ledger,
+            TagKey([0; 16]),
+            profiles,
+            replication,
+            credentials,
+            old.settings.clone(),
+        )
+        .ok()?;
         for &node in nodes.iter().filter(|it| !founders.contains(it)) {
             genesis.nodes.push(NodeRecord { id: NodeId(genesis.nodes.len() as u32 + 1), ..node.clone() });
         }

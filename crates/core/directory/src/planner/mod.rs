@@ -102,6 +102,7 @@ impl Planner {
             self.set_goals(cluster);
         }
         round.choose_team_leaders(now, &mut self.recent_leaders, &self.teams, &self.goals);
+        round.undo_moves(&self.progress);
         round.move_replicas(&self.goals, &self.lapsed);
         if may_balance {
             round.move_leaders(&self.goals);

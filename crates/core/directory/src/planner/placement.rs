@@ -14,7 +14,12 @@ use crate::room::{Fill, Rooms};
 /// A move must narrow the gap between two nodes by this share of the mean load, on top of its own weight.
 const MARGIN_PERCENT: u64 = 6;
 
-pub(super) fn choose_goals(cluster: &ClusterModel, teams: &[Team], earlier: &Goals, progress: &MoveProgress) -> Goals {
+pub(super) fn choose_goals(
+    cluster: &ClusterModel,
+    teams: &[Team],
+    earlier: &Goals,
+    progress: &MoveProgress,
+) -> Goals {
     let mut draft = DraftPlacement::new(cluster, teams, earlier, progress);
     draft.assign_all();
     if !teams.is_empty() {
@@ -46,7 +51,12 @@ struct TeamLoad {
 }
 
 impl<'a> DraftPlacement<'a> {
-    fn new(cluster: &'a ClusterModel, teams: &'a [Team], earlier: &Goals, progress: &'a MoveProgress) -> Self {
+    fn new(
+        cluster: &'a ClusterModel,
+        teams: &'a [Team],
+        earlier: &Goals,
+        progress: &'a MoveProgress,
+    ) -> Self {
         let mut draft = Self {
             cluster,
             teams,
@@ -115,7 +125,8 @@ impl<'a> DraftPlacement<'a> {
                 goal.push(node);
             }
         }
-        let mut voters = Vec::from_iter(group.voters().filter(|&node| !hosts[node].node.lifecycle.is_retired()));
+        let mut voters =
+            Vec::from_iter(group.voters().filter(|&node| !hosts[node].node.lifecycle.is_retired()));
         // Those that have no successor in their zone come first.
         voters.sort_by_key(|&node| (!hosts.admits(&goal, node), !group.members().any(|it| it == node)));
         for node in voters {
@@ -172,7 +183,9 @@ impl<'a> DraftPlacement<'a> {
         let gap = self.team_loads[giver].weight - self.team_loads[taker].weight;
         let helps = |&&position: &&usize| {
             let group = &groups[position];
-            let fits = |&node: &NodeId| self.goals[position].contains(&node) || self.may_take(node, group, Fill::Roomy);
+            let fits = |&node: &NodeId| {
+                self.goals[position].contains(&node) || self.may_take(node, group, Fill::Roomy)
+            };
             let gains = group.weight > 0 && self.burden(taker, group.weight) + self.margin < burden;
             gains && self.teams[taker].iter().all(fits)
         };

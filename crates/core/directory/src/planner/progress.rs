@@ -49,7 +49,8 @@ impl MoveProgress {
                 }
                 continue;
             };
-            let mut learner = known.filter(|it| it.id == id).unwrap_or(Learner { id, furthest: 0, since: now });
+            let mut learner =
+                known.filter(|it| it.id == id).unwrap_or(Learner { id, furthest: 0, since: now });
             let reached = match cluster.state(group, id.node) {
                 Some(&ReplicaState::Receiving { bytes }) => bytes,
                 Some(&ReplicaState::Following { lag }) => u64::MAX.saturating_sub(lag),
@@ -57,7 +58,8 @@ impl MoveProgress {
             };
             // One that has its copy may have to wait for a voter, and holds no slot meanwhile.
             let is_excused = group.leader.is_none()
-                || cluster.is_serving(group, id.node) && !group.voters().all(|it| cluster.is_serving(group, it));
+                || cluster.is_serving(group, id.node)
+                    && !group.voters().all(|it| cluster.is_serving(group, it));
             if reached > learner.furthest || is_excused {
                 (learner.furthest, learner.since) = (learner.furthest.max(reached), now);
             }

@@ -1,14 +1,15 @@
 //! One round of orders: the next step towards each group's goal, as far as the nodes have room for it.
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap};
 
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
 
 use super::team_leaders::{RecentChoices, TeamLeaders};
-use super::{Goals, leader_load::LeaderLoad, teams::Team};
+use super::{Goals, leader_load::LeaderLoad, progress::MoveProgress, teams::Team};
 use crate::NodeLifecycle;
 use crate::cluster::{ClusterModel, GroupInfo, PerNode};
+use crate::room::{Fill, Rooms};
 
 /// Each leadership transfer or split pauses its shard briefly, so a node is asked for only this many at once.
 const PAUSES_PER_NODE: u32 = 2;
@@ -138,12 +139,30 @@ impl<'a> PlanningRound<'a> {
         }
     }
 
+    /// Undoes the moves that have stalled or whose new nodes lack room, and in an outage the copying that can wait.
+    pub fn undo_moves(&mut self, progress: &MoveProgress) {
+        let cluster = self.cluster;
+        let rooms = LazyCell::new(|| Rooms::new(cluster));
+        for group in &cluster.groups {
+            let members = &group.route.membership;
+            let Some(to) = members.learner().map(|it| it.id.node) else { continue };
+            let can_wait = members.leaving.is_some() && !group.voters().any(|it| cluster.hosts[it].lost);
+            if progress.avoids(group, to)
+                || rooms.lack(to, group, Fill::Tight).is_some()
+                || cluster.has_outage && can_wait && !cluster.is_serving(group, to)
+            {
+                reached("directory: undoing a move");
+                self.order(group, ChangeKind::Drop(to));
+            }
+        }
+    }
+
     /// Repairs go first, then drains, then the groups that have the least way left to go.
     pub fn move_replicas(&mut self, goals: &Goals, lapsed: &BTreeMap<GroupId, Now>) {
         let cluster = self.cluster;
         let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
         let mut misplaced: Vec<_> =
-            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal) || g.route.membership.learner().is_some()).collect();
+            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
         misplaced.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
@@ -177,11 +196,6 @@ impl<'a> PlanningRound<'a> {
         }
         if let Some(learner) = members.learner() {
             let is_repair = members.leaving.is_none_or(|leaving| hosts[leaving.node].lost);
-            let can_wait = lost.is_empty() && !is_repair && !self.cluster.is_serving(group, learner.id.node);
-            if !goal.contains(&learner.id.node) || can_wait && self.cluster.has_outage {
-                reached("directory: undoing a move");
-                return Some(ChangeKind::Drop(learner.id.node));
-            }
             return Some(ChangeKind::Move {
                 from: Some(*lost.first().filter(|_| !is_repair)?),
                 to: learner.id.node,
@@ -201,7 +215,13 @@ impl<'a> PlanningRound<'a> {
         let successors =
             group.voters().filter(|&node| goal.contains(&node) && self.cluster.may_lead(group, node));
         if let Some(successor) = successors
-            .min_by_key(|&node| (Some(node) != self.team_leaders.of(group), !self.cluster.is_in_leader_zone(node), leading.at(node, group)))
+            .min_by_key(|&node| {
+                (
+                    Some(node) != self.team_leaders.of(group),
+                    !self.cluster.is_in_leader_zone(node),
+                    leading.at(node, group),
+                )
+            })
             .filter(|_| leaving.contains(&leader) && !short && !self.team_leaders.follows_its_anchor(group))
         {
             return Some(ChangeKind::Lead(successor));
@@ -267,7 +287,8 @@ impl<'a> PlanningRound<'a> {
             }
             let Some(leader) = group.leader.filter(|&leader| !filling[leader]) else { continue };
             let is_allowed = |node| cluster.settings.leader_zone.is_none() || cluster.is_in_leader_zone(node);
-            let fit = |&node: &NodeId| hosts[node].wanted && is_allowed(node) && cluster.may_lead(group, node);
+            let fit =
+                |&node: &NodeId| hosts[node].wanted && is_allowed(node) && cluster.may_lead(group, node);
             let rank = |node, extra| (!cluster.is_in_leader_zone(node), leader_load.at(node, group) + extra);
             let Some(successor) = group.voters().filter(fit).min_by_key(|&node| rank(node, 0)) else {
                 continue;

@@ -64,10 +64,14 @@ pub(super) fn for_balance(round: &mut PlanningRound) {
         group.voters().for_each(|node| near_slow[node] = true);
     }
     let mut heaviest: BTreeMap<_, &GroupInfo> = BTreeMap::new();
-    for group in
-        cluster.groups.iter().filter(|group| group.weight > mean / 10 && cut_for_load(cluster, group).is_some())
+    for group in cluster
+        .groups
+        .iter()
+        .filter(|group| group.weight > mean / 10 && cut_for_load(cluster, group).is_some())
     {
-        if cluster.has_outage || !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !near_slow[node]) {
+        if cluster.has_outage
+            || !group.voters().all(|node| hosts[node].wanted && hosts[node].steady && !near_slow[node])
+        {
             continue;
         }
         for node in group.voters() {

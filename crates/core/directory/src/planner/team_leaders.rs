@@ -117,7 +117,13 @@ fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterMode
             seat.held.iter().all(|group| cluster.may_lead(group, node))
                 && (seat.leader.is_none() || !has_had_its_turn(node))
         };
-        let Some(best) = seat.nodes.iter().copied().filter(is_fit).min_by_key(|&node| (!cluster.is_in_leader_zone(node), count(node))) else {
+        let Some(best) = seat
+            .nodes
+            .iter()
+            .copied()
+            .filter(is_fit)
+            .min_by_key(|&node| (!cluster.is_in_leader_zone(node), count(node)))
+        else {
             continue;
         };
         // The only follower of a team that lacks a node has all its clients, and could not lead as well. They take a while to leave it.

@@ -226,10 +226,12 @@ fn a_slot_that_has_all_the_load_is_cut_and_shared_out() {
 
 #[test]
 fn the_full_ledger_grows_by_half_and_is_drained_again_within_a_quarter_of_an_hour_each() {
-    let genesis = tollgate_directory::Genesis { settings: Settings::default(), ..genesis(108, 3, 3).unwrap() };
+    let genesis =
+        tollgate_directory::Genesis { settings: Settings::default(), ..genesis(108, 3, 3).unwrap() };
     // The model's coins take 100 bytes, and real ones 32. A move waits for a checkpoint, and another before it.
     let mut model = SimulatedCluster::found_with_lanes(genesis, 4_000_000_000 / 100 * 32, 1);
-    let settings = Settings { split_coins: Settings::default().split_coins / 100 * 32, ..Settings::default() };
+    let settings =
+        Settings { split_coins: Settings::default().split_coins / 100 * 32, ..Settings::default() };
     model.command(DirectoryCommand::Configure(settings)).unwrap();
     model.run(5);
     model.settle();

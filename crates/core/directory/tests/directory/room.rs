@@ -150,7 +150,10 @@ fn no_move_takes_a_node_beyond_its_guards_amid_random_deaths_drains_and_joins() 
                 model.run(1);
                 for node in (1..=16).map(NodeId) {
                     let (memory, disk) = model.usage(node);
-                    assert!(!memory.is_full() && disk.free_bytes >= disk.reserve_bytes, "seed {seed}, {node}");
+                    assert!(
+                        !memory.is_full() && disk.free_bytes >= disk.reserve_bytes,
+                        "seed {seed}, {node}"
+                    );
                 }
             }
         }

@@ -176,7 +176,9 @@ impl MemberSlowness {
         if self.is_in_leader_zone == Some(false) {
             // The planner then hands over only to the leader zone, where any node is fit that would stay.
             let would_stay = |its| Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER.min(GRAVE + own.into());
-            fit.extend(leader.membership.voters().filter(|id| self.expected(id.node).is_some_and(would_stay)));
+            fit.extend(
+                leader.membership.voters().filter(|id| self.expected(id.node).is_some_and(would_stay)),
+            );
         } else if let Some(usual) = self.of_leaders {
             let is_calm = leader.now >= self.slow_commits_until;
             fit.retain(|id| is_calm && self.expected(id.node).is_some_and(|it| !it.is_clearly_above(usual)));
@@ -313,7 +315,8 @@ impl MemberSlowness {
         if quick.contains(&leader.id) {
             return Vec::new();
         }
-        let is_costly = group == GroupId::DIRECTORY || membership.is_moving() || self.is_in_leader_zone == Some(true);
+        let is_costly =
+            group == GroupId::DIRECTORY || membership.is_moving() || self.is_in_leader_zone == Some(true);
         let least_gain = if is_costly { GRAVE } else { Duration::ZERO };
         let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
         let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);

@@ -62,7 +62,13 @@ impl Network {
         self.proxies.spawn(async move {
             let mut links = JoinSet::new();
             while let Ok((caller, from)) = listener.accept().await {
-                links.spawn(link(caller, back, (Party::Node(from.ip()), party), cuts.clone(), delays.clone()));
+                links.spawn(link(
+                    caller,
+                    back,
+                    (Party::Node(from.ip()), party),
+                    cuts.clone(),
+                    delays.clone(),
+                ));
                 while links.try_join_next().is_some() {}
             }
         });
@@ -92,7 +98,13 @@ impl Network {
     }
 }
 
-async fn link(caller: TcpStream, back: SocketAddr, (from, to): Direction, cuts: Cuts, delays: Delays) -> std::io::Result<()> {
+async fn link(
+    caller: TcpStream,
+    back: SocketAddr,
+    (from, to): Direction,
+    cuts: Cuts,
+    delays: Delays,
+) -> std::io::Result<()> {
     let callee = TcpStream::connect(back).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
@@ -105,7 +117,13 @@ async fn link(caller: TcpStream, back: SocketAddr, (from, to): Direction, cuts: 
 }
 
 /// Copies bytes in one direction. While that direction is cut, nothing passes, not even the end of the stream.
-async fn pump(mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, direction: Direction, mut cuts: Cuts, delays: Delays) {
+async fn pump(
+    mut source: OwnedReadHalf,
+    mut sink: OwnedWriteHalf,
+    direction: Direction,
+    mut cuts: Cuts,
+    delays: Delays,
+) {
     let mut buffer = vec![0; 64 << 10];
     loop {
         let length = source.read(&mut buffer).await.unwrap_or(0);

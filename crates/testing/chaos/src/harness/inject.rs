@@ -91,7 +91,8 @@ impl Harness {
     /// Delays all that passes between the nodes and witnesses of different zones, for good. Clients stay near to all.
     pub fn separate_zones(&mut self, round_trip: Duration) {
         let nodes = self.cluster.nodes().iter().map(|it| (Party::Node(it.peer_listen.ip()), it.zone.clone()));
-        let witnesses = (0..).zip(self.cluster.witnesses()).map(|(n, it)| (Party::Witness(n), it.zone.clone()));
+        let witnesses =
+            (0..).zip(self.cluster.witnesses()).map(|(n, it)| (Party::Witness(n), it.zone.clone()));
         self.network.separate(nodes.chain(witnesses).collect(), round_trip / 2);
         self.note(format_args!("a round trip between zones takes {round_trip:?}"));
     }

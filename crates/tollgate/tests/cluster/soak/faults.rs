@@ -97,7 +97,9 @@ impl Faults {
             return;
         };
         let largest = status.shards.iter().map(|shard| shard.coins).max().unwrap();
-        _ = admin.configure(&Settings { split_coins: (largest * 9 / 10).max(100), ..self.settings.clone() }).await;
+        _ = admin
+            .configure(&Settings { split_coins: (largest * 9 / 10).max(100), ..self.settings.clone() })
+            .await;
         sleep(Duration::from_secs(2)).await;
         _ = admin.configure(&Settings { split_coins: 1_000_000, ..self.settings.clone() }).await;
     }

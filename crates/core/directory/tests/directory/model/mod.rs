@@ -263,7 +263,9 @@ impl SimulatedCluster {
     fn hot_slots_of(&self, shard: &SimulatedShard) -> impl Iterator<Item = (u32, f64)> {
         // A busy slot's load lies on many IDs, and a hot one's on a single coin.
         let slots = self.hot_slots.iter().map(|(&slot, &load)| (u32::from(slot) << 16, load));
-        let spread = |(slot, load): (u16, f64)| (0..256).map(move |it| (u32::from(slot) << 16 | it << 8, load / 256.0));
+        let spread = |(slot, load): (u16, f64)| {
+            (0..256).map(move |it| (u32::from(slot) << 16 | it << 8, load / 256.0))
+        };
         let slots = slots.chain(self.busy_slot.into_iter().flat_map(spread));
         slots.filter(|&(first, _)| shard.share() > 0.0 && shard.route.range.contains_prefix(first))
     }
@@ -347,12 +349,18 @@ impl SimulatedCluster {
         self.usage_of(node, self.groups.values())
     }
 
-    fn usage_of<'a>(&self, node: NodeId, shards: impl Iterator<Item = &'a SimulatedShard>) -> (MemoryUsage, DiskUsage) {
+    fn usage_of<'a>(
+        &self,
+        node: NodeId,
+        shards: impl Iterator<Item = &'a SimulatedShard>,
+    ) -> (MemoryUsage, DiskUsage) {
         let (mut in_memory, mut on_disk) = (0, 0);
         for shard in shards {
             let bytes = shard.coins * BYTES_PER_COIN;
             match shard.route.membership.on(node) {
-                Some(member) if member.voter => (in_memory, on_disk) = (in_memory + bytes, on_disk + 2 * bytes),
+                Some(member) if member.voter => {
+                    (in_memory, on_disk) = (in_memory + bytes, on_disk + 2 * bytes)
+                }
                 Some(_) => on_disk += shard.copied_bytes(self.now).min(bytes),
                 None => {}
             }
@@ -391,7 +399,9 @@ impl SimulatedCluster {
                 finished_below: Expiry(self.now.as_secs() as u32),
                 horizon: Expiry(self.now.as_secs() as u32),
                 split_by_coins: None,
-                split_by_load: (!self.hot_slots.is_empty() || self.busy_slot.is_some()).then(|| self.split_by_load(shard)).flatten(),
+                split_by_load: (!self.hot_slots.is_empty() || self.busy_slot.is_some())
+                    .then(|| self.split_by_load(shard))
+                    .flatten(),
                 slow_voters: shard.voters().into_iter().filter(|it| self.slow.contains(it)).collect(),
                 roster: shard.roster,
                 state,

@@ -34,7 +34,14 @@ pub struct WorkDone {
 
 impl SimulatedShard {
     pub fn new(route: Route, coins: u64) -> Self {
-        Self { route, coins, roster: None, is_stuck: false, wait_for_checkpoint_s: 0, copying_since: Now::ZERO }
+        Self {
+            route,
+            coins,
+            roster: None,
+            is_stuck: false,
+            wait_for_checkpoint_s: 0,
+            copying_since: Now::ZERO,
+        }
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
