@@ -50,11 +50,12 @@ Each row is one run of 12 s of `gateways` at 250,000 a second, which gives each 
 
 - **The model's best row lost.** It has no term for the time that a node with cores to spare would have saved. So the pause now follows the queue.
 - Starved followers were left nearly alone. But leaders still took 13% of the payments. We suspect that a run of 12 s is too short for the lightest clients to replace their links, and so made that quicker.
+- Four followers that stated under 3.5 ms of slowness took under 800 payments a second, beside others with 14,000. We infer that they had called themselves starved, which a follower no longer tells clients.
 - With a zone killed, the paced build accepted everything, and from five seconds on each second's p99 was 241 to 430 ms. The old rules had given 365 to 6,783 on one set of hosts, and 135 to 549 on this one. **So no gain in p99 is shown.** The rest of the tail is in teams whose own nodes are starved.
 
 ## In detail
 
-- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node still states half a second, and so does a leader whose queue is over 3 ms. That is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
+- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node states half a second, unless it is a team's follower. So does a leader whose queue is over 3 ms. That is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
 - **A link's latency** is what the client has measured, plus four times what the node states. Both are forgotten over two seconds. Every 250 ms and 64 calls, the client asks each link that has been silent for 125 ms. A node that has answered such a question before is charged for any delay over 100 ms.
 - **A client is light** if it does not route, and makes under 9,000 calls a second. It sends runs of 128 calls to its links by their shares. Every 250 ms each link gives the quickest a share of d / (200 ms + 4d), where d is their difference, and gives the largest 0.04. So a link must be 10 ms quicker to gain.
 - A link is passed over at once if it is full, has refused with `elsewhere`, or has been silent for 40 ms with an answer that is 40 ms overdue.

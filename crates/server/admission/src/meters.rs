@@ -32,7 +32,7 @@ pub struct Meters {
     pub present_slowness_us: AtomicU32,
     /// How long input must expect to wait for the busiest lane.
     pub lane_wait_us: AtomicU32,
-    /// Whether the node waits far longer for a processor than most of its peers.
+    /// Whether the node waits far longer for a processor than most of its peers, and so wants no clients.
     pub is_starved: AtomicBool,
     /// Whether it has so much CPU to spare that nothing waits for a larger batch.
     pub is_in_haste: AtomicBool,

@@ -112,7 +112,9 @@ pub fn measure(
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         let lane_us = meters.lane_wait_us.load(Relaxed);
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");
-        meters.is_starved.store(is_starved, Relaxed);
+        // A team's follower compares itself with two nodes, and may be later than both by its clients alone.
+        let is_follower = watch.is_some() && !mesh.has_followers();
+        meters.is_starved.store(is_starved && !is_follower, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
         let own = OwnSlowness {
             present: (present + of_link).into(),
