@@ -17,7 +17,7 @@ A follower sent 2,000 to 4,000 packets a second to clients, and its API took 0.2
 
 ## The model
 
-We tried the rules in a fluid model of 500 clients and 36 teams, in steps of 1 ms. A quarter of the followers are stalled for 25 to 55% of the time, a payment costs 32 µs, a batch 100 and a write 130.
+We tried the rules in a fluid model of 500 clients and 36 teams, in steps of 1 ms (273b93bd). A quarter of the followers are stalled for 25 to 55% of the time, a payment costs 32 µs, a batch 100 and a write 130.
 It has no refusals and no ledger, so an overloaded node's queue grows without end, which is unfair to the old rules. **It ranks rules, and predicts nothing.** Cells give the p90 / p99 in ms that the entry node adds, as the mean of four seeds at 380,000 a second.
 
 | | a zone down | all up | a follower's writes, a zone down |
@@ -61,7 +61,7 @@ Each row is one run of 12 s of `gateways` at 250,000 a second, which gives each 
 - A link is passed over at once if it is full, has refused with `elsewhere`, or has been silent for 40 ms with an answer that is 40 ms overdue.
 - **A link is poor** if what it states adds 25 ms. If all are, the client replaces the one with the least share after 256 calls, and then after half as many again each time, up to 16,384. It also replaces a poor one every 10 s. The new one is of the same zone, and stays.
 - **Any other client relieves a link** that states 5 ms more delay than its best, or 15 ms more than its median if it routes. The share of requests that then go elsewhere moves by the same steps.
-- **The pause** is three times what the recent wait in the admission queue is over 2 ms, but at most 1 ms for each stream in the last write, and 20 ms. The node leaves that long between its writes, and states it as `gather_us`.
+- **The pause** is three times what the recent wait in the admission queue is over 2 ms, but at most 1 ms for each stream in the last write, and 20 ms. The node leaves that long between its writes, and states it as `gather_us`. A client that routes goes by the median of its links.
 - Teams that link directly are given to clients as one row, so that none routes by columns that mean nothing.
 
 ## Weighed, and not built

@@ -392,7 +392,7 @@ impl<P: Purpose> Dispatcher<P> {
         }
         if pool.is_balanced && self.gathers_until <= now {
             self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
-            self.small_gathers_until = now + LONGEST_ASKED_GATHERING.min(pool.peers[endpoint].gather);
+            self.small_gathers_until = now + LONGEST_ASKED_GATHERING.min(pool.asked_gathering(endpoint));
         }
     }
 

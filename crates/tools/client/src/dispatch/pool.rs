@@ -248,6 +248,17 @@ impl Pool {
         self.router.as_ref().and_then(Router::layout).map_or(1, |_| self.balancer.links())
     }
 
+    /// For how long to gather after a small batch to this endpoint. A client that routes writes to all its links at once, so it
+    /// waits only as long as most of them ask.
+    pub fn asked_gathering(&self, endpoint: usize) -> Duration {
+        if self.fan_out() == 1 {
+            return self.peers[endpoint].gather;
+        }
+        let mut asked = Vec::from_iter(self.up().map(|it| self.peers[it].gather));
+        asked.sort_unstable();
+        asked.get(asked.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     /// `None` unless the client routes.
     pub fn division(&self, now: Instant, kind: Kind) -> Option<Division> {
         let layout = self.router.as_ref()?.layout()?.clone();
