@@ -99,6 +99,7 @@ impl dyn Service {
 
     /// For a call that shows whole payments. It waits for a shard's word that the token has not been revoked.
     pub(crate) async fn confirm_reader(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
+        self.await_credentials().await;
         self.authorize_reader(token, scope)?;
         if self.confirm_credentials().await { self.authorize(token, scope) } else { Err(Denied::Unconfirmed) }
     }

@@ -97,7 +97,12 @@ pub trait Service: Send + Sync + 'static {
         true
     }
 
-    /// The same, by asking a shard now. Unlike a lease, that holds even if the machine has been paused with its clocks.
+    /// Waits for a renewal of the lease, if a step of the clock has just ended it.
+    fn await_credentials(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    /// Whether it has missed no revocation, by asking a shard now. Unlike a lease, that holds even if the machine has been paused with its clocks.
     fn confirm_credentials(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { true })
     }

@@ -63,6 +63,11 @@ impl Lease {
         self.last.lock().map_or(Duration::ZERO, |(asked, _)| LEASE.saturating_sub(asked.elapsed()))
     }
 
+    /// Whether only the wall clock has ended it. That clock has stepped, or the machine has been suspended.
+    pub fn is_cut_short(&self) -> bool {
+        self.last.lock().is_some_and(|(asked, _)| asked.elapsed() >= LEASE && asked.elapsed_awake() < LEASE)
+    }
+
     pub fn was_held(&self) -> bool {
         self.last.lock().is_some()
     }

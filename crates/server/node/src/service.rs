@@ -26,6 +26,7 @@ use crate::lanes::Lanes;
 use crate::steering;
 use crate::tokens::Access;
 
+#[derive(Clone)]
 pub struct PublicService {
     pub ledger: Ledger,
     pub last_lost_expiry: Expiry,
@@ -56,12 +57,30 @@ impl PublicService {
         }
     }
 
+    fn offer(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
+        if let Some(reason) = self.why_not_now(caller) {
+            return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
+        }
+        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| {
+            // Look-ups are charged first, so that they are refused last.
+            requests.sort_by_key(|(_, request)| !request.is_look_up());
+            limit.charge(&requests)
+        });
+        if let Some((allowed, retry)) = excess {
+            self.admission.refuse(requests.split_off(allowed), retry, &replier);
+        }
+        if !requests.is_empty() {
+            self.admission.offer(Instant::now(), caller.client, requests, &replier);
+        }
+    }
+
     /// Charges the caller for one look-up, and returns whether it may be answered.
     fn admit_look_up(&self, caller: Caller) -> bool {
         self.charge_one(caller).is_ok() && self.why_not_now(caller).is_none()
     }
 
     async fn ask_shard(&self, caller: Caller, op: Op) -> Option<ShardReply> {
+        self.access.renew_if_cut_short().await;
         self.admit_look_up(caller).then_some(())?;
         self.lanes.ask_shard(caller.client, op).await
     }
@@ -143,6 +162,10 @@ impl Service for PublicService {
         self.access.is_current()
     }
 
+    fn await_credentials(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.access.renew_if_cut_short())
+    }
+
     fn confirm_credentials(&self) -> BoxFuture<'_, bool> {
         Box::pin(self.access.confirm())
     }
@@ -161,9 +184,11 @@ impl Service for PublicService {
 
     fn accepted_here(&self, caller: Caller, payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
         Box::pin(async move {
+            self.access.renew_if_cut_short().await;
             self.why_not_now(caller).is_none().then_some(())?;
             let place = locate_here(&self.archiver, caller.client, payment).await?;
             let read = read_record(self.archiver.clone(), caller.client, payment, place);
+            self.access.renew_if_cut_short().await;
             self.admit_look_up(caller).then(|| read.boxed())
         })
     }
@@ -200,6 +225,7 @@ impl Service for PublicService {
         call: LockerCall,
     ) -> BoxFuture<'a, Option<LockerReply>> {
         Box::pin(async move {
+            self.access.renew_if_cut_short().await;
             self.authenticate(token).ok().filter(|it| self.admit_look_up(*it))?;
             crate::lockers::answer(&self.archiver, token, call).await
         })
@@ -245,20 +271,14 @@ impl Service for PublicService {
         excess.map_or(Ok(()), |(_, retry)| Err(retry))
     }
 
-    fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
-        if let Some(reason) = self.why_not_now(caller) {
-            return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
+    fn ask(&self, caller: Caller, requests: Vec<TaggedRequest>, replier: Replier) {
+        if !self.access.is_cut_short() {
+            return self.offer(caller, requests, replier);
         }
-        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| {
-            // Look-ups are charged first, so that they are refused last.
-            requests.sort_by_key(|(_, request)| !request.is_look_up());
-            limit.charge(&requests)
+        let service = self.clone();
+        tokio::spawn(async move {
+            service.access.renew_if_cut_short().await;
+            service.offer(caller, requests, replier);
         });
-        if let Some((allowed, retry)) = excess {
-            self.admission.refuse(requests.split_off(allowed), retry, &replier);
-        }
-        if !requests.is_empty() {
-            self.admission.offer(Instant::now(), caller.client, requests, &replier);
-        }
     }
 }

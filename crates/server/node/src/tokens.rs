@@ -74,6 +74,17 @@ impl Access {
         !self.are_required() || renew_now(self, &self.lanes).await
     }
 
+    /// Whether a request should [wait for a renewal](Self::renew_if_cut_short), which is likely to come at once.
+    pub fn is_cut_short(&self) -> bool {
+        self.are_required() && self.lease.is_cut_short()
+    }
+
+    pub async fn renew_if_cut_short(&self) {
+        if self.is_cut_short() {
+            renew_now(self, &self.lanes).await;
+        }
+    }
+
     /// When the lease ends by this node's clock, in Unix microseconds.
     pub fn lease_end_us(&self) -> u64 {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

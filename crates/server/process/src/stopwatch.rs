@@ -18,6 +18,11 @@ impl Stopwatch {
     pub fn elapsed(&self) -> Duration {
         self.monotonic.elapsed().max(self.wall.elapsed().unwrap_or_default())
     }
+
+    /// It leaves out a suspension, and a step of the wall clock.
+    pub fn elapsed_awake(&self) -> Duration {
+        self.monotonic.elapsed()
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, PaymentStatus};
 
@@ -29,7 +28,6 @@ async fn a_node_tells_the_status_of_an_acked_payment_while_its_clock_steps_ahead
     };
     eventually("the status", async || is_told().await.then_some(())).await;
 
-    known_bug_async("clock-step-refuses-statuses", "was refused", async {
         for minutes in 1..=20 {
             tokio::time::sleep(Duration::from_millis(1100)).await;
             shift_clock(&cluster, 0, 60 * minutes);
@@ -38,6 +36,4 @@ async fn a_node_tells_the_status_of_an_acked_payment_while_its_clock_steps_ahead
                 assert!(is_told().await, "the status of an acked payment was refused");
             }
         }
-    })
-    .await;
 }
