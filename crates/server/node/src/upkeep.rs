@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -41,6 +42,7 @@ pub fn mesh_members(view: &View) -> impl Iterator<Item = &NodeRecord> {
     })
 }
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
+const SECOND_RAISE_EVERY: Duration = Duration::from_secs(1);
 const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// Compares the node's settings with the profile that it joined with. Of those, only its
@@ -127,6 +129,20 @@ impl ViewFollower {
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
             self.adopt(&view);
+            let mut watcher = views.clone();
+            tokio::select! {
+                _ = watcher.changed() => {}
+                () = self.second_the_raise(&view) => {}
+            }
+        }
+    }
+
+    /// A witness that has read no store takes a raise of the format only from two nodes. So the directory's members repeat it.
+    async fn second_the_raise(&self, view: &View) {
+        while view.format.required > view.format.in_use && view.directory.membership.on(self.id).is_some() {
+            let tell = |id| self.witnesses.require_format(id, view.format.required);
+            join_all(view.witnesses.present().map(|it| tell(it.id))).await;
+            sleep(SECOND_RAISE_EVERY).await;
         }
     }
 

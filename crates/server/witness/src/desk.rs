@@ -196,8 +196,8 @@ impl Desk {
                 hearing.held_for(&peer.name).shows_revert = true;
                 (None, None)
             }
-            // A raise repeats it until the status shows the format.
-            Request::RequireFormat(_) => (None, Some(Request::Status)),
+            // A spare hears nothing else. A raise repeats it until the status shows the format.
+            Request::RequireFormat(_) => (hearing.hear(&peer.name, &BTreeSet::new()), Some(Request::Status)),
             Request::Revoke(_) | Request::Remind(_) | Request::Status => return Some(request),
             Request::AllMarks { .. }
             | Request::AdmitRestore(_)

@@ -1,7 +1,5 @@
 //! A witness that has read no store, and so has yet to learn which nodes are removed.
 
-use tollgate_known_bug::known_bug;
-
 use super::*;
 
 /// Its only store is not mounted.
@@ -104,9 +102,5 @@ async fn sound_nodes_can_raise_the_format_of_a_spare() {
         }
         std::fs::read(site.marks_file()).unwrap() != before
     };
-    let is_raised = raise().await;
-    known_bug("spare-witness-stalls-a-raise", "old format", || assert!(is_raised, "it keeps the old format"));
-
-    let _others = tell_of_the_removal(&site).await;
-    until(raise).await;
+    assert!(raise().await, "it keeps the old format");
 }
