@@ -132,6 +132,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.take_page())
     }
 
+    fn foresee(&mut self, entry: &[u8]) -> bool {
+        either!(self, machine => machine.foresee(entry))
+    }
+
     fn unwritten_page_bytes(&self) -> u64 {
         either!(self, machine => machine.unwritten_page_bytes())
     }

@@ -15,10 +15,12 @@ use tollgate_topology::{ClientId, IdRange, Incarnation, NodeId, Now};
 
 use crate::Divergence;
 use crate::bounds::Rise;
+use crate::entry::{Batch, EntryReader};
 use crate::proposer::{Capacity, Ceiling, Proposer, Replies};
 use crate::requests::Ordinary;
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
+use crate::step::Step;
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     CoinQuota, Grant, LedgerTuning, Op, Read, RequestView, Requester, Requests, ShardReply, ShardRequest,
@@ -607,6 +609,21 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn take_page(&mut self) -> Option<(u64, Bytes)> {
         self.state.spool.take_page()
+    }
+
+    fn foresee(&mut self, entry: &[u8]) -> bool {
+        let (mut reader, mut has_trim) = (EntryReader::new(entry), false);
+        Batch::lend(|batch| {
+            while reader.fill(batch) {
+                batch.for_each(|step| {
+                    if let Step::Plain(Write::TrimSpool(to)) = step {
+                        self.state.spool.foresee_trim(to.position);
+                        has_trim = true;
+                    }
+                });
+            }
+        });
+        has_trim
     }
 
     fn unwritten_page_bytes(&self) -> u64 {

@@ -102,6 +102,12 @@ pub trait StateMachine: Sized {
         None
     }
 
+    /// Before a replay, the machine is shown its last committed entries, the newest first, until it returns true. It can then
+    /// leave unwritten the pages that those entries drop.
+    fn foresee(&mut self, _entry: &[u8]) -> bool {
+        true
+    }
+
     /// The size of the pages in memory that a checkpoint would have to write.
     fn unwritten_page_bytes(&self) -> u64 {
         0

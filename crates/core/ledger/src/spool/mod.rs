@@ -122,6 +122,8 @@ pub struct Spool {
     captured_pages: u64,
     /// The size of the pages on disk that have been trimmed since the last checkpoint began.
     obsolete_bytes: u64,
+    /// A replay is on its way to a trim up to this position, so the pages before it need not be written.
+    foreseen_trim: u64,
     /// The log has named a record beyond the end, so the leader that wrote it had another spool.
     pub(crate) has_forked: bool,
 }
@@ -149,6 +151,7 @@ impl Spool {
             unwritten_bytes: 0,
             captured_pages: 0,
             obsolete_bytes: 0,
+            foreseen_trim: 0,
             has_forked: false,
         }
     }
@@ -314,6 +317,10 @@ impl Spool {
         self.drop_pages_before(to.position);
     }
 
+    pub(crate) fn foresee_trim(&mut self, position: u64) {
+        self.foreseen_trim = self.foreseen_trim.max(position);
+    }
+
     fn drop_pages_before(&mut self, position: u64) {
         while let Some(&page) = self.pages.front().filter(|page| page.end.position <= position) {
             if self.written_pages() > 0 {
@@ -342,6 +349,13 @@ impl Spool {
 
     /// Removes and returns the oldest page in memory, if it has to be written to disk.
     pub(crate) fn take_page(&mut self) -> Option<(u64, Bytes)> {
+        while self.unwritten_bytes > self.limits.memory_bytes
+            && self.pages[self.written_pages()].end.position <= self.foreseen_trim
+        {
+            reached("spool: a replay left out an archived page");
+            self.unwritten_bytes -= self.pages[self.written_pages()].size_bytes;
+            self.unwritten.pop_front();
+        }
         let number = self.first_page + self.written_pages() as u64;
         let is_over_limit = self.unwritten_bytes > self.limits.memory_bytes;
         let (bytes, checksum) =

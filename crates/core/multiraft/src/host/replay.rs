@@ -12,6 +12,8 @@ use crate::disk::{Corrupt, Disk};
 use crate::state::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
+/// What is [foreseen](StateMachine::foresee) is read twice.
+const MOST_FORESEEN_BYTES: usize = 64 << 20;
 
 /// The work of restoring one group's state. It may be sent to another thread if the machine and the disk may.
 pub struct Replay<M, D> {
@@ -35,6 +37,16 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
         assert!(!std::mem::replace(&mut self.has_run, true), "a state is restored once");
         let Self { group, now, committed, ref disk, ref mut state, .. } = *self;
         disk.load_checkpoint(group, &mut |piece| state.load_piece(piece))?;
+        let mut bytes = 0;
+        for index in (state.applied.index + 1..=committed).rev() {
+            let entry = &disk.entries(group, index, index + 1, 0)[0];
+            crate::verify_entry(entry);
+            bytes += entry.data.len();
+            let is_shown = is_for_machine(entry) && !entry.data.is_empty();
+            if bytes > MOST_FORESEEN_BYTES || (is_shown && state.machine.foresee(&entry.data)) {
+                break;
+            }
+        }
         while state.applied.index < committed {
             for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
                 if !is_for_machine(&entry) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
 use tollgate_ledger::SpoolLimits;
 use tollgate_topology::GroupId;
 
@@ -82,8 +81,5 @@ fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
 #[test]
 fn a_start_writes_no_page_that_is_archived() {
     assert_eq!(pages_after_a_start(None), 0);
-    let pages = pages_after_a_start(Some(LANE_BYTES));
-    known_bug("replay-spills-archived-pages", "archived pages", || {
-        assert!(pages == 0, "it wrote {pages} archived pages")
-    });
+    assert_eq!(pages_after_a_start(Some(LANE_BYTES)), 0);
 }
