@@ -5,6 +5,7 @@
 - [What a commit waits for on a small machine](a-quicker-commit.md)
 - [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
 - [Admission](admission.md)
+- [A replica that is far behind acknowledges new entries in an annex](annexes.md)
 - [Screening and applying in batches](applying-in-batches.md)
 - [What the archive's routine requests cost](archive-bill.md)
 - [What a shard must know before it drops a record](archive-evidence.md)

@@ -64,3 +64,21 @@ allocator's. We have not traced what still grew. The archive's caches, which fil
 It had 99 machines and 12 load machines, at ba86528. [The performance page](../retired/earlier-figures.md#4-billion-coins-on-99-small-machines) has the figures, and they were close to the rehearsal's: 198 s to load,
 35 bytes a coin, 46 s to restart and 137 s to repair. The restart spent 40 s of that in loading, against 15 s for the same node a few minutes earlier, when the cluster was idle. We did not find out how much of the difference is the longer log,
 and how much the machine's other work. The planner also split seven shards along the way, which must have been for their load, since none came near `split_coins`.
+
+## One team with no special settings
+
+Later we ran three two-core nodes with witnesses, credentials and 110 million coins in four shards, at 10,000 `retail` payments a second. The build was 4342caeb, and the archive was discarded. Two nodes had their files in memory.
+The machine had a load average of 100 to 180 on 32 cores, and calm seconds had a slowest payment of 50 to 700 ms. So the times are upper bounds, from one run each. No answer was wrong.
+
+| step | result |
+| --- | --- |
+| Import | 120 s, and 32 bytes of memory a coin |
+| A node is killed and started under load | Ready in 30 s, so within `grace_s`: about 8 s to open its disk, 21 s to load and replay, and 1 s to catch up |
+| A node starts empty | Whole in 205 s, against a target of ten minutes. The first copy began after 69 s, since a snapshot must name its receiver. |
+| All four shards split at once | Each new shard was led within 60 ms |
+| A lane through those splits and the checkpoints that follow | It used at most 38 ms of CPU time in any 100 ms, against a median of 20 (`perf`, at 500 Hz) |
+
+We found no stall of a lane, and changed nothing. `perf` would not show a lane that sleeps on its disk, though the traces' hops and queues stayed at a few milliseconds.
+
+Two things are unexplained. The slowest payment took 2.1 s as the first snapshot was installed. And 35 s after the splits, the nodes fell behind the load for half a minute, and payments took up to 25 s. Their traces waited in admission and in the client,
+which suggests that the signature threads got no processor. A quiet machine must confirm that.

@@ -3,7 +3,7 @@
 - **Decision:** A member that no commit waits for gets old entries at a rate that falls as the leader's load rises. One that the majority needs gets them at once, and stores them before it applies them.
 - **Status:** In use.
 - **Key figure:** When a node returned after 20 s and its partner died, the slowest payment took 2.5 and 3.5 s, against 4.8 and 4.4. **The aim of 2 s is missed, and the pace has shown no gain.**
-- **What lost:** A fixed number of reads in each turn, which was no limit on a busy lane, and acknowledging new entries across a gap.
+- **What lost:** A fixed number of reads in each turn, which was no limit on a busy lane.
 
 ## The problem
 
@@ -33,19 +33,9 @@ The last two rows are within the noise of their calm seconds, which had a p99 of
 
 A node that was only stopped or cut off still takes clients while it catches up. Only one that has restarted waits.
 
-## Not built: acknowledging across a gap
+## Acknowledging across a gap
 
-A replica that lacks a long log or a snapshot could sync new entries meanwhile, so that its shard commits at once. The witnesses would keep answers right. But an ack would then rest on one whole replica and one that cannot lead.
-
-[A model](../../crates/testing/witness-model/src/gaps.rs) of three replicas and four entries (15,384 states) shows that this withstands one disk that is lost or old, given three rules. It finds a loss or a lasting wait without each.
-
-| rule | without it | what the product lacks for it |
-| --- | --- | --- |
-| The gap holds only committed entries. | An acknowledgement stands for an entry that the leader alone has. | A second run of entries for a group, in the log and in Raft's count |
-| The old state stays until the gap is filled. | Two followers that lagged in turn each drop what the other lacks. | A snapshot that is installed under a tail, where today new entries end a fetch |
-| Any replica fills a gap, with no leader. | After the leader's disk is lost, each survivor has part of the log, and neither can seal. | Copying entries between followers, and votes for a log with a gap |
-
-The model takes the witnesses for one sound mark, and the log for one history. We built none of it, so [a majority that needs a snapshot](../open-bugs/claims-wait-for-a-snapshot.md) still waits for it.
+We modelled it here, and built it later as [annexes](annexes.md). Urgent appends remain, since a shard has only one whole replica to spare until the copy is done.
 
 ## In detail
 

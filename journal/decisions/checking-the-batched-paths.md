@@ -25,7 +25,7 @@ The records hold 30.5 million requests, 3.3 million accepted payments and 215 fa
 | `slow-400` | **Broke P10.** [Rivals kept a coin](../open-bugs/rivals-on-slow-disks.md) for 19.9 s, and a valid spend was still refused after 18.2 s. The longest claim was 8.9 s. | Refused after 23.3 s, and a claim of 11.4 s |
 | `slow-250` | **Broke P10.** Rivals kept a coin for 14.1 s, and valid spends were refused five times after 10 s. | 19.9 s |
 | `starved` | **Broke P10.** One rival in a ring was still refused after 10.2 s. One run near a limit cannot show whether that is a regression. | **Kept,** but 10.7 s at 657d967a |
-| `big-snapshot` | **Broke P3b, P4b and P10.** A claim [waited for the snapshot](../open-bugs/claims-wait-for-a-snapshot.md) for 17.5 s, and 1,859 statuses of acked payments were refused. | 17.7 s, and 1,399 |
+| `big-snapshot` | **Broke P3b, P4b and P10.** A claim [waited for the snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md) for 17.5 s, and 1,859 statuses of acked payments were refused. | 17.7 s, and 1,399 |
 
 The open bug on rivals names syncs of 300 ms on nodes and witnesses, but `slow-250` shows that 250 ms is enough.
 

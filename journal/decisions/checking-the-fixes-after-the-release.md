@@ -24,10 +24,10 @@ The old guide's examples and the old SDKs pass against the new build, but its ex
 
 | case | what showed | why |
 | --- | --- | --- |
-| `clock-one`, `clock-all-ahead`, `clock-skew`, `clock-two-ahead` | Up to 138 statuses were refused (P4b, P7). | [A fix of ours](../open-bugs/clock-step-refuses-statuses.md) |
+| `clock-one`, `clock-all-ahead`, `clock-skew`, `clock-two-ahead` | Up to 138 statuses were refused (P4b, P7). | [A fix of ours](../fixed-bugs/clock-step-refuses-statuses.md) |
 | `day-power-store`, `w-all-restart` | Stops of 47 and 26 s, against 4 and 5 at 9b92fcfe (P13). | Restarted witnesses now wait for every store, since one could hide a spend. |
 | `w-spare` | A stop of 21 s, against 5 (P13). | [A spare covers only its own zone.](../fixed-bugs/one-zone-gets-the-quorum.md) |
-| `big-snapshot` | Stops of 23.5 and 20.1 s, against 16.9. One [read-back](../fixed-bugs/read-back-amid-a-handover.md) blamed the archive. In one more run at eb6eff7e none did, and the stop was 22.0 s. | [Open](../open-bugs/claims-wait-for-a-snapshot.md) |
+| `big-snapshot` | Stops of 23.5 and 20.1 s, against 16.9. One [read-back](../fixed-bugs/read-back-amid-a-handover.md) blamed the archive. In one more run at eb6eff7e none did, and the stop was 22.0 s. | [Open](../fixed-bugs/claims-wait-for-a-snapshot.md) |
 | `slow-400` | A contest of 12.0 s. | [Open](../open-bugs/rivals-on-slow-disks.md) |
 | `overload-links` | Two late `input_held`, as at 9b92fcfe. | [Open](../open-bugs/claims-queue-on-narrow-links.md) |
 | The script suspects13 | Its bug. | [Open](../open-bugs/newest-disks-after-a-backup.md) |

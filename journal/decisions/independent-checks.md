@@ -250,7 +250,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `archive-copy-two` | Two zones share a copy of the whole archive, which is thrown away. | broke P4b, P7, P12, P13 ([bug](../fixed-bugs/trimming-into-copies.md)) | 79912c2: kept | bfd57e1: kept |
 | `archive-lost-file` | One store loses a segment and a sealed file. | broke P4b, P7, P12, P13 ([bug](../fixed-bugs/one-store.md)) | 5bd5ce6: kept | not run |
 | `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | 15de2d9: kept † | c803bba: kept; trial: broke P3b ([bug](../fixed-bugs/voter-and-store-down.md)); bfd57e1: broke P3b ([bug](../fixed-bugs/restart-in-an-outage.md)) |
-| `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](../open-bugs/claims-wait-for-a-snapshot.md)) | 5bd5ce6: broke P3b, P4b, P10 ([bug](../open-bugs/claims-wait-for-a-snapshot.md)) | not run |
+| `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](../fixed-bugs/claims-wait-for-a-snapshot.md)) | 5bd5ce6: broke P3b, P4b, P10 ([bug](../fixed-bugs/claims-wait-for-a-snapshot.md)) | not run |
 | `clock-one` | One node's clock, or one zone's, is far off while other zones fail. | kept | 5bd5ce6: kept † | not run |
 | `clock-skew` | Two clocks of some shards are off by seconds. | kept | 5bd5ce6: kept | not run |
 | `clock-two-ahead` | Two zones' clocks are an hour ahead for 40 s. | broke P11 ([bug](../fixed-bugs/two-clocks-ahead.md)) | 79912c2: kept | not run |
@@ -424,7 +424,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `archive-copy-two` | 127ca913 | kept | |
 | `archive-lost-file` | 72a76822 | kept | |
 | `archive-outage` | 127ca913 | broke P3b ([one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md)) | |
-| `big-snapshot` | b0e33be2 | broke P3b, P10 ([claims-wait-for-a-snapshot](../open-bugs/claims-wait-for-a-snapshot.md)) | |
+| `big-snapshot` | b0e33be2 | broke P3b, P10 ([claims-wait-for-a-snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md)) | |
 | `clock-all-ahead` | | not run | |
 | `clock-one` | b0e33be2 | kept | |
 | `clock-skew` | b0e33be2 | kept | |
@@ -713,7 +713,7 @@ The simulator ran beside them at the lowest priority, and builds during the firs
 | `loss-of-some-shards` | the same, P3a and P9 | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
 | `empty-and-restart` | P7, P8, P12, P13 | [empty-disk-and-restart](../fixed-bugs/empty-disk-and-restart.md) |
 | `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](../fixed-bugs/restart-stall.md) |
-| `big-snapshot` | P3b, P10 | [claims-wait-for-a-snapshot](../open-bugs/claims-wait-for-a-snapshot.md) |
+| `big-snapshot` | P3b, P10 | [claims-wait-for-a-snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md) |
 | `overload-links` | P10 | [claims-queue-on-narrow-links](../open-bugs/claims-queue-on-narrow-links.md) |
 | `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on. [The fifth pass](#the-fifth-pass) traced it to [vouched-clone-forks-the-directory](../fixed-bugs/vouched-clone-forks-the-directory.md). |
 

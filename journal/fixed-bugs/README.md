@@ -39,6 +39,8 @@
 - [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
 - [Claims outlast 10 s when a voter is down and the archive is slow](claims-on-a-slow-archive.md)
+- [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
+- [A step of the wall clock makes a node refuse statuses for a moment](clock-step-refuses-statuses.md)
 - [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
 - [Each query of a coin scanned all of its shard's claims](coin-reads-scan-claims.md)
@@ -323,6 +325,7 @@
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](replay-misses-spooled-payments.md)
 - [A replay made no progress while a few calls to the stores failed](replay-on-a-flaky-store.md)
 - [A replay can refuse statuses and payments for more than 10 s](replay-outlasts-the-limits.md)
+- [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [A replay judged by its clock whether other shards had spent its coins, and they were spent again](replay-trusts-clocks.md)
 - [A replay undid acked payments that every disk still had](replay-undoes-acked-payments.md)
 - [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
@@ -413,6 +416,7 @@
 - [A snapshot could replace a released entry unnoticed, in an outage](snapshot-replaces-a-released-entry.md)
 - [A snapshot began again and again if a disk took over 5 s for one piece](snapshot-restarts-on-a-slow-disk.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
+- [While every store is down, a spare witness stops an upgrade half way](spare-witness-stalls-a-raise.md)
 - [A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream](spent-for-another-shard.md)
 - [A bit that flipped in a leader's spool was archived, and every sound copy was dropped](spool-changes-in-memory.md)
 - [While a store was down, spools filled a small node's memory](spools-fill-memory.md)

@@ -14,7 +14,7 @@ A fetch kept the sender from beginning a checkpoint, but not from finishing one 
 
 ## The fix
 
-A leader abandons its checkpoint when a voter that it waits for asks for a piece. [One copy can still take too long.](../open-bugs/claims-wait-for-a-snapshot.md)
+A leader abandons its checkpoint when a voter that it waits for asks for a piece. [One copy can still take too long.](../fixed-bugs/claims-wait-for-a-snapshot.md)
 
 ## Review
 

@@ -28,7 +28,7 @@ So a second try now does give way, after 5 s without a piece, to a group that ha
 With the fourth shard's offer at 13 different times, it had a leader within 4.5 s. `three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth` plays one of them, at which it took 20 s without this change.
 
 A second reviewer measured the wait that "Cost" names. Three or four senders hung, and then the disk of a displaced shard's sender recovered. At six different moments, its snapshot took between 1 and 26 s more to arrive.
-Nothing keeps the others from winning a free place again, so 30 s is no firm limit. That is now part of [the open bug of waiting for a snapshot](../open-bugs/claims-wait-for-a-snapshot.md), with a test that is expected to fail.
+Nothing keeps the others from winning a free place again, so 30 s is no firm limit. That is now part of [the open bug of waiting for a snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md), with a test that is expected to fail.
 That test shares its set-up with the one above, whose steps and assertions are the same.
 
 ## The present rule

@@ -6,8 +6,6 @@
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
-- [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
-- [A step of the wall clock makes a node refuse statuses for a moment](clock-step-refuses-statuses.md)
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
@@ -15,12 +13,10 @@
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
-- [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
-- [While every store is down, a spare witness stops an upgrade half way](spare-witness-stalls-a-raise.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)

@@ -119,7 +119,7 @@ These are known bugs. No answer is wrong in any of them, and the entries have th
   cores, claims lasted 12 s in one run and 25 s in another.
 - Disks take 400 ms or more to sync, or 300 ms beside a slow archive, and [rivals pass a coin among themselves](../open-bugs/rivals-on-slow-disks.md).
 - A node dies or returns while [the links between nodes are overloaded](../open-bugs/claims-queue-on-narrow-links.md).
-- A shard's majority includes a replica that is too far behind for the log. It commits nothing until that one has [copied a snapshot](../open-bugs/claims-wait-for-a-snapshot.md), which takes long for a large shard or a long spool.
+- A shard's majority includes a replica that is too far behind for the log. It commits nothing until that one has [copied a snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md), which takes long for a large shard or a long spool.
 - A shard lacks a voter, and the archive is [slow](../fixed-bugs/claims-on-a-slow-archive.md) or [a store is down](../fixed-bugs/voter-and-store-down.md).
 - Every node is up, but disks take 500 ms or more to sync, and [the archive is slow too](../fixed-bugs/claims-on-a-slow-archive.md).
 - A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md) after an accepted loss.

@@ -32,7 +32,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [Claims outlast 10 s when a voter is down and the archive is slow](../fixed-bugs/claims-on-a-slow-archive.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](../open-bugs/claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](../open-bugs/claims-queue-on-narrow-links.md)
-- [A claim outlasts 10 s while its shard's majority waits for a large snapshot](../open-bugs/claims-wait-for-a-snapshot.md)
+- [A claim outlasts 10 s while its shard's majority waits for a large snapshot](../fixed-bugs/claims-wait-for-a-snapshot.md)
 - [A payment that was given up can come back if the archive has no trace of that restore](../fixed-bugs/given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](../fixed-bugs/many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](../limits/mark-in-one-store.md)

@@ -40,6 +40,8 @@ pub enum LinkTraffic {
     Relayable(u8),
     /// Replication, and whatever else goes directly. By the lane key, a shard that is catching up delays few others.
     Direct(u8),
+    /// New entries for a replica that is catching up, by the lane key. Commits wait for them, so they must pass the old ones.
+    Annex(u8),
 }
 
 impl LinkTraffic {

@@ -273,6 +273,9 @@ impl LaneMessage {
                 parts.into_iter().chain(open).map(finish).collect()
             }
             Self::Bundle { .. } => self.unbundle().flat_map(Self::by_traffic).collect(),
+            Self::Replica(ref message, _) if message.goes_before_backlog() => {
+                vec![(LinkTraffic::Annex(self.lane_key()), self)]
+            }
             Self::Probe { .. } | Self::Route { .. } => vec![(LinkTraffic::Probes, self)],
             Self::Recall { .. } | Self::Recalled { .. } => vec![(LinkTraffic::LookUps, self)],
             _ => vec![(other, self)],

@@ -47,3 +47,8 @@ impl Stamp {
 pub fn hash_of(entry: &Entry) -> Option<LogHash> {
     Stamp::of(entry).map(|stamp| stamp.hash)
 }
+
+pub(crate) fn hashed_position(entry: &Entry) -> HashedPosition {
+    let hash = hash_of(entry).expect("an entry is stamped before it is sent or stored");
+    (Position { term: entry.term, index: entry.index }, hash)
+}

@@ -31,6 +31,11 @@ impl ReplicaMessage {
         self.group
     }
 
+    /// Whether it must not wait behind the old entries or the snapshot that its recipient is being sent.
+    pub fn goes_before_backlog(&self) -> bool {
+        matches!(self.body, MessageBody::Envelope(Envelope { payload: Payload::Annex(_), .. }))
+    }
+
     /// Whether it should be sent at once. A heartbeat that confirms no read can wait for other traffic. So can
     /// a reply that an acknowledgement will soon follow: by itself it would cost a packet, and the leader a turn.
     pub fn is_urgent(&self) -> bool {
@@ -132,6 +137,46 @@ pub(crate) enum Payload {
     },
     /// Since format 26. These starts answer a follower, and its roster does not name them.
     WitnessStarts(Vec<WitnessStart>),
+    /// Since format 27.
+    Annex(AnnexMessage),
+}
+
+/// About an [annex](crate::annex). Of each `append`, only the term, the commit index and the entries are set.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum AnnexMessage {
+    /// From a leader.
+    Append {
+        append: RaftMessage,
+        /// The entries up to here are committed, and a majority has them outside its annexes.
+        in_logs: u64,
+        /// The leader knows that the group has committed an entry since it was founded or split off.
+        has_committed: bool,
+    },
+    /// The annex is synced, and is the leader's log up to this entry.
+    Stored {
+        term: u64,
+        last: HashedPosition,
+    },
+    /// The leader is to send its entries from this index on.
+    Wants {
+        term: u64,
+        index: u64,
+    },
+    /// To a member that may have no leader.
+    Offer {
+        first: u64,
+        last: HashedPosition,
+    },
+    /// Asks for the entries from `next` on, and which of these marked entries the annex has.
+    Borrow {
+        next: u64,
+        marks: Vec<HashedPosition>,
+    },
+    Loan {
+        append: RaftMessage,
+        last: HashedPosition,
+        marks: Vec<HashedPosition>,
+    },
 }
 
 /// What one replica, or the tombstone of one, knows of its group.

@@ -5,6 +5,8 @@
 //! `RawNode`, those that only read the internals, and those that change them. Each of the last says why Raft stays safe.
 //! Check those arguments again when upgrading `raft`.
 
+use std::collections::BTreeMap;
+
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfChangeV2, Entry, HardState, Message, MessageType};
 use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole, Storage};
 use tollgate_probe::{Bug, planted};
@@ -23,6 +25,8 @@ const MAX_INFLIGHT_MESSAGES: usize = 64;
 
 pub(crate) struct RaftNode<D: Disk> {
     raw: RawNode<RaftLog<D>>,
+    /// The last entry that each voter has synced in its [annex](crate::annex), and the term in which it told this leader.
+    annexed: BTreeMap<u64, Position>,
 }
 
 /// The supported interface of `RawNode`.
@@ -57,7 +61,10 @@ impl<D: Disk> RaftNode<D> {
             HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
         let (log, logger) =
             (log.starting_with(hard_state, membership), slog::Logger::root(slog::Discard, slog::o!()));
-        Self { raw: RawNode::new(&config, log, &logger).expect("the tuning is valid") }
+        Self {
+            raw: RawNode::new(&config, log, &logger).expect("the tuning is valid"),
+            annexed: BTreeMap::new(),
+        }
     }
 
     pub fn store(&self) -> &RaftLog<D> {
@@ -302,17 +309,36 @@ impl<D: Disk> RaftNode<D> {
         self.raw.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
     }
 
-    /// For a leader, the index that Raft alone would commit, or zero if a majority has yet to sync an entry of this term.
+    /// The first entry that a leader has yet to send `member`. Until that one has answered, it is the leader's own first.
+    pub fn next_to_send(&self, member: ReplicaId) -> u64 {
+        self.raw.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.next_idx)
+    }
+
+    /// For a leader, the last entry that a majority has synced, in logs or annexes. Zero unless that is of this term.
     pub fn index_of_majority(&self) -> u64 {
+        let annexed = |id| self.annexed.get(&id).filter(|it| it.term == self.term()).map_or(0, |it| it.index);
+        let index = self.reached_by_majority(|id, matched| matched.max(annexed(id)), self.commit_index());
+        if self.term_at(index) == Some(self.term()) { index } else { 0 }
+    }
+
+    /// For a leader, the last entry that a majority is known to have synced outside its annexes.
+    pub fn index_in_logs_of_majority(&self) -> u64 {
+        self.reached_by_majority(|_, matched| matched, 0)
+    }
+
+    /// The highest index above `least` that a majority has `reached`, or else `least`.
+    fn reached_by_majority(&self, reached: impl Fn(u64, u64) -> u64, least: u64) -> u64 {
         let progress = self.raw.raft.prs();
-        let is_stored = |&index: &u64| {
-            progress.has_quorum(
-                &progress.iter().filter(|(_, it)| it.matched >= index).map(|(&id, _)| id).collect(),
-            )
-        };
-        let matched = progress.iter().map(|(_, it)| it.matched);
-        let index = matched.filter(|&index| index > self.commit_index()).filter(is_stored).max();
-        index.or(Some(self.commit_index())).filter(|&it| self.term_at(it) == Some(self.term())).unwrap_or(0)
+        let ends = || progress.iter().map(|(&id, it)| (id, reached(id, it.matched)));
+        let is_stored =
+            |&index: &u64| progress.has_quorum(&ends().filter(|it| it.1 >= index).map(|it| it.0).collect());
+        ends().map(|it| it.1).filter(|&index| index > least).filter(is_stored).max().unwrap_or(least)
+    }
+
+    /// About `max_bytes` of the entries from `first` on. They are none if the log does not hold that one.
+    pub fn entries_from(&self, first: u64, max_bytes: usize) -> Vec<Entry> {
+        let log = &self.raw.raft.raft_log;
+        log.entries(first, max_bytes as u64, GetEntriesContext::empty(false)).unwrap_or_default()
     }
 
     /// The term, vote and commit index to save.
@@ -342,7 +368,7 @@ impl<D: Disk> RaftNode<D> {
 
     /// Has a leader commit up to an index that its witnesses have marked.
     ///
-    /// Safe because Raft alone would have committed it already.
+    /// Safe because a majority has synced it, and judges candidates by it.
     pub fn commit_marked(&mut self, index: u64) {
         let raft = &mut self.raw.raft;
         if index > raft.raft_log.committed {
@@ -351,6 +377,37 @@ impl<D: Disk> RaftNode<D> {
                 raft.bcast_append();
             }
         }
+    }
+
+    /// Has a leader count the entries up to `index` as synced by `voter`, which has them in its annex.
+    ///
+    /// Safe by [the rules for annexes](crate::annex). Raft's own record of the voter's log stays as it is.
+    pub fn note_annexed(&mut self, voter: ReplicaId, index: u64) {
+        let stored = Position { term: self.term(), index };
+        if let Some(progress) = self.raw.raft.mut_prs().get_mut(voter.to_raft()) {
+            progress.recent_active = true;
+            self.annexed.entry(voter.to_raft()).and_modify(|it| *it = stored.max(*it)).or_insert(stored);
+        }
+    }
+
+    /// Has a follower add entries from an annex to the end of its log, and commit up to an index.
+    ///
+    /// Safe if they follow the log by their hashes, and the follower has reached their leader's term. A late append of that leader
+    /// would have had the same effect, and that leader is sent no acknowledgement.
+    pub fn append_borrowed(&mut self, entries: &[Entry], commit: u64) {
+        assert_eq!(self.role(), StateRole::Follower, "only a follower takes another's entries");
+        let log = &mut self.raw.raft.raft_log;
+        log.append(entries);
+        log.commit_to(commit);
+    }
+
+    /// Has a follower acknowledge its log up to `index`, once that is synced.
+    ///
+    /// Safe if the entries are its present leader's, which compares the hash.
+    pub fn acknowledge(&mut self, leader: ReplicaId, index: u64) {
+        let (msg_type, to, commit) = (MessageType::MsgAppendResponse, leader.to_raft(), self.commit_index());
+        let (from, term) = (self.raw.raft.id, self.term());
+        self.raw.raft.msgs.push(Message { msg_type, from, to, term, index, commit, ..Message::default() });
     }
 
     /// Has a leader send appends at once, after a time in which they were all dropped.
@@ -488,6 +545,7 @@ impl<D: Disk> RaftNode<D> {
     /// and messages may be lost. It is needed because `raft` assumes that a follower never loses an entry that it
     /// acknowledged.
     pub fn forget_progress(&mut self, node: NodeId) {
+        self.annexed.retain(|&id, _| ReplicaId::from_raft(id).node != node);
         let (next_index, raft) = (self.last_index() + 1, &mut self.raw.raft);
         raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
         for (_, progress) in

@@ -11,6 +11,16 @@ use crate::starts::ReplicaStarts;
 pub(crate) enum SavedGroup {
     Alive(SavedReplica),
     Removed(Tombstone),
+    /// Since format 27. It is saved under [the annex's own ID](tollgate_topology::GroupId::annex).
+    Annex(SavedAnnex),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SavedAnnex {
+    pub owner: ReplicaId,
+    pub first: u64,
+    pub term: u64,
+    pub commit: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -88,6 +88,7 @@ impl ReplicaId {
 
 impl GroupId {
     pub const DIRECTORY: Self = Self(1 << 48);
+    const ANNEX_BIT: u64 = 1 << 56;
 
     pub const fn shard(first: u32, lane_key: u8) -> Self {
         Self(1 << 40 | (first as u64) << 8 | lane_key as u64)
@@ -106,6 +107,20 @@ impl GroupId {
     /// The shard that a split at `first` creates. It shares the source shard's lane, so a split crosses no thread.
     pub fn new_shard_at(self, first: u32) -> Self {
         Self::shard(first, self.lane_key())
+    }
+
+    /// The ID under which a disk keeps the entries that a replica has stored ahead of its log.
+    pub fn annex(self) -> Self {
+        Self(self.0 | Self::ANNEX_BIT)
+    }
+
+    /// The group itself, if this is the ID of its annex.
+    pub fn without_annex(self) -> Self {
+        Self(self.0 & !Self::ANNEX_BIT)
+    }
+
+    pub fn is_annex(self) -> bool {
+        self == self.annex()
     }
 
     /// The ID as a number, which is never zero.
@@ -206,7 +221,11 @@ impl fmt::Display for ReplicaId {
 
 impl fmt::Display for GroupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if *self == Self::DIRECTORY { f.write_str("directory") } else { write!(f, "{:08x}", self.first()) }
+        match *self {
+            Self::DIRECTORY => f.write_str("directory"),
+            _ if self.is_annex() => write!(f, "{}-annex", self.without_annex()),
+            _ => write!(f, "{:08x}", self.first()),
+        }
     }
 }
 

@@ -5,6 +5,8 @@ use tollgate_sim::{Scenario, run_all};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
+    "annex: begun",
+    "annex: the log passed it",
     "archive: a cut held payments",
     "archive: a store lost files",
     "archive: a write found no witnesses",

@@ -11,7 +11,7 @@
 //! | [`notes`] | Does one history serve the ledger, whatever restores, abandonments and rebuilds overlap? |
 //! | [`revocation`] | Can a token pay once `revoke` has returned, through nodes that have not heard of that? |
 //! | [`cold_start`] | Does a shard that has gone back with its witnesses notice what the archive knows? |
-//! | [`gaps`] | What would a follower need, to acknowledge entries while it lacks older ones? |
+//! | [`gaps`] | May a follower acknowledge entries in an annex, while its log lacks older ones? |
 //!
 //! Each names its rules, and the tests show what goes wrong without each one. The models share no code with the
 //! product. `journal/decisions/witness-model.md` says what they leave out.

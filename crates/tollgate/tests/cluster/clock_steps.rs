@@ -28,12 +28,12 @@ async fn a_node_tells_the_status_of_an_acked_payment_while_its_clock_steps_ahead
     };
     eventually("the status", async || is_told().await.then_some(())).await;
 
-        for minutes in 1..=20 {
-            tokio::time::sleep(Duration::from_millis(1100)).await;
-            shift_clock(&cluster, 0, 60 * minutes);
-            let stepped = Instant::now();
-            while stepped.elapsed() < Duration::from_millis(300) {
-                assert!(is_told().await, "the status of an acked payment was refused");
-            }
+    for minutes in 1..=20 {
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        shift_clock(&cluster, 0, 60 * minutes);
+        let stepped = Instant::now();
+        while stepped.elapsed() < Duration::from_millis(300) {
+            assert!(is_told().await, "the status of an acked payment was refused");
         }
+    }
 }

@@ -153,7 +153,8 @@ fn read_shards(
     storage: &Storage,
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
-    let stored = disk.stored()?;
+    let mut stored = disk.stored()?;
+    stored.retain(|it| !it.group.is_annex());
     let mut voter = Voter::new(node, stored.iter().map(|it| it.group).collect());
     let damaged = stored.iter().filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
     let damaged = damaged.map(|it| it.group).collect();

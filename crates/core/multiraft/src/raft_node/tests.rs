@@ -34,7 +34,7 @@ fn leader_with(entries: u64) -> (RaftNode<NoDisk>, u64) {
         .starting_with(HardState { term: 1, ..HardState::default() }, &members);
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     let raw = RawNode::new(&raft::Config::new(ids[0]), log, &logger).unwrap();
-    let mut leader = RaftNode { raw };
+    let mut leader = RaftNode { raw, annexed: Default::default() };
     leader.raw.raft.become_candidate();
     leader.raw.raft.become_leader();
     (1..entries).for_each(|_| leader.propose(Vec::new(), vec![0]).unwrap());

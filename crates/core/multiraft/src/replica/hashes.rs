@@ -34,7 +34,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgAppendResponse if !message.reject => message.index,
             MessageType::MsgHeartbeat => message.commit,
             MessageType::MsgHeartbeatResponse => {
-                self.witnessing.without_unsent(self.raft.last_position()).index
+                let last = self.witnessing.without_unsent(self.raft.last_position());
+                match self.witnessing.annex_end().filter(|&(end, _)| end > last) {
+                    Some(end) => return Some(end),
+                    None => last.index,
+                }
             }
             _ => return None,
         };

@@ -47,6 +47,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             Ok(false) => return,
             Err(Forked) => return self.stop_for_fork(io.now, &mut io.log),
         }
+        if self.raft.role() == StateRole::Leader {
+            self.annex_feeds.hear(io.now, self.raft.term(), ReplicaId::from_raft(message.from));
+        }
         if let Some(serving) = self.lifecycle.serving_mut() {
             serving.hear(io.now, &message, compared.map(|(position, _)| position));
         }

@@ -133,6 +133,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn tick_moves(&mut self, io: &mut HostParts) {
         self.stop_serving_if_deposed(io.now);
+        // A change would stop the group until the annex's owner has caught up.
+        if self.annex_feeds.is_feeding(self.raft.term()) {
+            return;
+        }
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
         let Serving { mover, heard, .. } = &mut **serving;
         let peers = (&mut io.outbox, &mut io.draws);

@@ -56,11 +56,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
     }
 
+    /// A replica that cannot campaign never forgets a dead leader.
+    pub(super) fn has_leader(&self) -> bool {
+        self.raft.leader().is_some() && self.raft.election_elapsed() <= self.tuning.election_ticks
+    }
+
     pub(super) fn tick_witnessing(&mut self, io: &mut HostParts) {
+        let has_leader = self.has_leader();
         let (witnessing, contacts) = (&mut self.witnessing, &mut io.witnesses);
-        // A replica that cannot campaign never forgets a dead leader.
-        let has_leader =
-            self.raft.leader().is_some() && self.raft.election_elapsed() <= self.tuning.election_ticks;
         witnessing.tick((contacts, io.now), (&mut self.raft, self.lifecycle.state()), has_leader);
         let must_give_way = match self.raft.role() {
             StateRole::Leader => {

@@ -42,12 +42,39 @@ struct Reading {
     /// What had been heard when it began.
     hearsay: Position,
     has_quorum: bool,
+    /// A leader has sent entries since it began, which it may have committed.
+    is_outdated: bool,
     ends: Now,
 }
 
 impl Fence {
     pub fn position(&self) -> Option<Position> {
         self.lacked.max(self.mustered).map(|(position, _)| position).filter(|_| !planted(Bug::NoFence))
+    }
+
+    pub fn lacked(&self) -> Option<HashedPosition> {
+        self.lacked
+    }
+
+    /// Those of the present reading.
+    pub fn marks(&self) -> impl Iterator<Item = &Mark> {
+        self.reading.iter().flat_map(|it| it.canvass.marks())
+    }
+
+    pub fn note_leader(&mut self) {
+        self.reading.iter_mut().for_each(|it| it.is_outdated = true);
+    }
+
+    /// Whether a log that `covers` these marks would be clear, going by a reading that began after this log's last append.
+    pub fn would_be_clear<M: StateMachine, D: Disk>(
+        &self,
+        contacts: &Contacts,
+        log: &LogView<M, D>,
+        covers: impl Fn(&Mark) -> bool,
+    ) -> bool {
+        let reading = self.reading.as_ref().filter(|it| !it.is_outdated);
+        !contacts.may_miss_marks(|| log.rosters())
+            && reading.is_some_and(|it| clear_up_to(contacts, &it.canvass, log, covers).is_some())
     }
 
     pub fn newest_roster(&self) -> Option<&Roster> {
@@ -89,6 +116,7 @@ impl Fence {
             canvass: Canvass::begin((contacts, now), group, asked(), None),
             hearsay: self.hearsay,
             has_quorum: false,
+            is_outdated: false,
             ends: now + LONGEST_READING,
         });
         if !reading.has_quorum || !reading.canvass.is_complete() {

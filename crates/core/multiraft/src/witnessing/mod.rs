@@ -26,7 +26,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, NodeId, Now, Position, ReplicaId};
-use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet, WitnessStart};
+use tollgate_witness_rules::{Mark, Roster, Seat, WitnessId, WitnessSet, WitnessStart};
 
 pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
@@ -63,6 +63,8 @@ pub(crate) struct Witnessing {
     unfit_since: Option<Now>,
     /// The first entry of a term that this replica won and never sealed, and where its log would end without such entries.
     unsent: Option<(Position, Position)>,
+    /// The last entry of the replica's [annex](crate::annex).
+    annex_end: Option<HashedPosition>,
 }
 
 impl Witnessing {
@@ -77,6 +79,7 @@ impl Witnessing {
             reaches_quorum: false,
             unfit_since: None,
             unsent: None,
+            annex_end: None,
         }
     }
 
@@ -266,8 +269,8 @@ impl Witnessing {
             self.muster_voter((raft, state), ReplicaId::from_raft(message.from), compared);
         }
         if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot) {
-            // Another entry may come to have that position.
-            self.unsent = None;
+            self.forget_unsent();
+            self.fence.note_leader();
         }
         let log = LogView::of(raft, state).inspect(|log| self.fence.lift_if_reached(log));
         match screen(log.as_ref(), message, compared) {
@@ -303,18 +306,65 @@ impl Witnessing {
         true
     }
 
+    /// Call it when another entry may come to have that position.
+    pub fn forget_unsent(&mut self) {
+        self.unsent = None;
+    }
+
+    pub fn set_annex_end(&mut self, end: Option<HashedPosition>) {
+        self.annex_end = end;
+    }
+
+    pub fn annex_end(&self) -> Option<HashedPosition> {
+        self.annex_end
+    }
+
+    /// The mark that keeps this log from being sealed.
+    pub fn lacked_mark(&self) -> Option<HashedPosition> {
+        self.fence.lacked()
+    }
+
+    /// The marked entries of the present reading that this log lacks.
+    pub fn lacked_marks<M: StateMachine, D: Disk>(&self, log: &LogView<M, D>) -> Vec<HashedPosition> {
+        self.fence.marks().filter(|mark| !log.covers(mark)).map(|mark| (mark.position, mark.hash)).collect()
+    }
+
+    /// Whether the entries from the index `from` on may give way to those of an annex, which ends at `last` and has these `marks`.
+    ///
+    /// A later term's leader had sealed, so it had all that was committed with this log's help. Within a term, or against an
+    /// entry of a term that was never sealed, only the witnesses can tell.
+    pub fn may_replace<M: StateMachine, D: Disk>(
+        &self,
+        contacts: &Contacts,
+        log: &LogView<M, D>,
+        from: u64,
+        (last, marks): (Position, &[HashedPosition]),
+    ) -> bool {
+        let own = self.without_unsent(log.last());
+        let covers = |mark: &Mark| {
+            marks.contains(&(mark.position, mark.hash)) || (mark.position.index < from && log.covers(mark))
+        };
+        from > own.index
+            || last.term > own.term
+            || ((last > own || self.lacked_mark().is_some())
+                && self.fence.would_be_clear(contacts, log, covers))
+            || planted(Bug::BorrowOverAnything)
+    }
+
     pub fn without_unsent(&self, last: Position) -> Position {
         self.unsent.filter(|&(unsent, _)| unsent == last).map_or(last, |(_, before)| before)
     }
 
     /// Where a candidate's log must end, going by this log and the witnesses.
     pub fn least_to_elect<D: Disk>(&self, raft: &RaftNode<D>) -> Position {
-        self.fence.position().unwrap_or(self.without_unsent(raft.last_position())).max(raft.commit_position())
+        let least = self.fence.position().unwrap_or(self.without_unsent(raft.last_position()));
+        least.max(raft.commit_position()).max(self.annex_end.unwrap_or_default().0)
     }
 
-    /// An entry that this log lacks, though the witnesses or a partner have it.
+    /// An entry that this log lacks, though the witnesses, a partner or its annex have it.
     pub fn fence<D: Disk>(&self, raft: &RaftNode<D>) -> Option<Position> {
-        self.fence.position().or(Some(self.startup.fence()).filter(|&it| it > raft.last_position()))
+        let known = self.startup.fence().max(self.annex_end.unwrap_or_default().0);
+        self.fence.position().or(Some(known).filter(|&it| it > raft.last_position()))
     }
 
     pub fn may_lead<D: Disk>(&self, raft: &RaftNode<D>) -> bool {
@@ -353,8 +403,12 @@ impl Witnessing {
 
     pub fn may_send(&self, message: &Message) -> bool {
         !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
-            || self.marker.as_ref().is_some_and(|marker| marker.term() == message.term && marker.is_sealed())
+            || self.has_sealed(message.term)
             || planted(Bug::SendUnsealed)
+    }
+
+    pub fn has_sealed(&self, term: u64) -> bool {
+        self.marker.as_ref().is_some_and(|marker| marker.term() == term && marker.is_sealed())
     }
 
     pub fn begin_read(&mut self) {

@@ -13,6 +13,8 @@ use crate::harness::Harness;
 
 /// Shifts the wall clock by a number of seconds.
 pub const SHIFTED_CLOCK: &str = include_str!("clock.c");
+/// Stops checkpoints and snapshots, unless its size is zero.
+pub const HELD_FILES: &str = include_str!("held_files.c");
 /// Lengthens every sync by a number of milliseconds.
 pub const SLOW_SYNCS: &str = include_str!("slow_syncs.c");
 

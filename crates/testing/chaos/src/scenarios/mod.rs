@@ -23,6 +23,7 @@ mod leader_kill;
 mod lost_disk;
 mod lost_majority;
 mod mixed;
+mod needed_laggard;
 mod no_majority;
 mod old_ledger;
 mod partition;
@@ -60,6 +61,7 @@ pub const ALL: &[Scenario] = &[
     pause::SCENARIO,
     partition::SCENARIO,
     no_majority::SCENARIO,
+    needed_laggard::SCENARIO,
     lost_majority::SCENARIO,
     zone_loss::SCENARIO,
     regions::SCENARIO,

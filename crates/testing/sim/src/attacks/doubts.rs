@@ -83,6 +83,8 @@ fn a_majority_that_needs_a_replica_in_doubt_needs_no_archive_for_what_is_still_i
         script.roll_back(last, backup);
         script.crash(other);
         script.pay(leader);
+        let present = script.applied(SHARD);
+        script.wait_for("the snapshot", |script| script.has_applied(last, present));
         assert!(script.has_reached("comparison: with a spool"));
         script.clear();
     }

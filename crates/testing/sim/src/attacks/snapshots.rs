@@ -75,7 +75,7 @@ pub fn slow_down_snapshots(mix: &mut Mix) {
         (1 << 20, 1 << 20, 5_000);
 }
 
-/// The shard commits nothing until the follower has its snapshot. Either the rate limit, or waiting for both disks
+/// The shard has only one whole replica until the follower has its snapshot. Either the rate limit, or waiting for both disks
 /// after every page, would make that take too long.
 pub fn urgent_snapshot(script: &mut AttackScript) {
     let (leader, laggard) = fall_far_behind(script);
@@ -217,9 +217,9 @@ pub fn outage_with_handover(script: &mut AttackScript) {
 fn expect_payment_after_snapshot(script: &mut AttackScript, leader: NodeId) {
     let began = script.world.event_queue.now();
     script.pay(leader);
+    script.wait_for("the snapshot", |script| script.has_reached("snapshot: replaced a state"));
     let took = script.world.event_queue.now() - began;
-    assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
-    assert!(took <= Duration::from_secs(5), "the shard made no progress for {took:?}");
+    assert!(took <= Duration::from_secs(5), "the payment and the snapshot took {took:?}");
 }
 
 fn begin_a_checkpoint(script: &mut AttackScript, node: NodeId) {

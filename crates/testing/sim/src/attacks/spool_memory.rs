@@ -71,6 +71,9 @@ fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
         script.pay_on(SHARD, node);
         script.wait(Duration::from_secs(1));
     }
+    // The disk learns of a commit only with the next entry.
+    let trimmed = script.applied(SHARD);
+    script.wait_for("another entry", |script| script.applied(SHARD) > trimmed);
     let server = script.server(node);
     script.world.crash(server);
     script.world.start(server);

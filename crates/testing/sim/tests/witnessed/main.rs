@@ -1,6 +1,7 @@
 //! Bare `MultiRaft`s with witnesses, whose links are opened and cut one hop at a time.
 
 mod abandoning;
+mod annexes;
 mod bad_days;
 mod catching_up;
 mod changes;

@@ -41,14 +41,15 @@ struct Search {
 }
 
 impl Search {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_short_logs: bool) -> Self {
         use Forgetful::*;
         let mut random = StdRng::seed_from_u64(seed);
         let forgetful = *[Nobody, OneNode, OneNode, OneNode, AllNodes, AllNodes, AllWitnesses]
             .choose(&mut random)
             .unwrap();
         let founders = *[1, 3, 3, 3, 3, 3, 3, 3, 3, 5].choose(&mut random).unwrap();
-        let tuning = if random.random_ratio(1, 3) { short_logs() } else { Default::default() };
+        let tuning =
+            if random.random_ratio(1, 3) || has_short_logs { short_logs() } else { Default::default() };
         let cluster = Cluster::form_with(founders, tuning);
         let nodes = Vec::from_iter(cluster.processes.keys().copied());
         let mut weights = [0; 16].map(|_| *[0, 0, 1, 3].choose(&mut random).unwrap());
@@ -203,6 +204,22 @@ impl Search {
         self.witness_pasts.extend(witness.map(|it| (it, self.cluster.witnesses[&it].clone())));
     }
 
+    /// The last founder waits for a snapshot, and a majority needs it.
+    fn leave_one_behind(mut self) -> Self {
+        let founders = self.nodes[..self.founders.into()].to_vec();
+        if let [_, .., laggard] = founders[..] {
+            self.remember();
+            self.cluster.leave_behind(laggard);
+            self.remember();
+            let absent =
+                self.some_of(founders.iter().copied().filter(|&it| it != laggard), founders.len() / 2);
+            let present = String::from_iter(founders.into_iter().filter(|&it| !absent.contains(it)));
+            self.cluster.link(&format!("{present}123456"));
+            self.cluster.commit("annexed");
+        }
+        self
+    }
+
     fn run(mut self) {
         for _ in 0..self.random.random_range(10..120) {
             self.remember();
@@ -329,16 +346,25 @@ fn has_tie(cluster: &Cluster, group: GroupId) -> bool {
     BTreeSet::from_iter(rivals.map(|it| it.hash)).len() > 1 && named.count() < top.roster.seats.len()
 }
 
-/// `SEEDS=FROM..TO` searches others, and logs what happens if there is only one.
 #[test]
 fn no_schedule_gives_two_histories_a_stale_read_or_a_needless_wait() {
+    search(|seed| Search::new(seed, false));
+}
+
+#[test]
+fn nor_does_one_that_begins_with_an_annex() {
+    search(|seed| Search::new(seed, true).leave_one_behind());
+}
+
+/// `SEEDS=FROM..TO` searches others, and logs what happens if there is only one.
+fn search(begin: fn(u64) -> Search) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..500".into());
     let (from, to) = seeds.split_once("..").unwrap();
     let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
     if seeds.end - seeds.start == 1 {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
-    let failures = seeds.into_par_iter().filter(|&seed| catch_unwind(|| Search::new(seed).run()).is_err());
+    let failures = seeds.into_par_iter().filter(|&seed| catch_unwind(|| begin(seed).run()).is_err());
     let failed: Vec<u64> = failures.inspect(|seed| eprintln!("that was seed {seed}")).take_any(8).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
 use tollgate_topology::NodeId;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
@@ -52,8 +51,8 @@ fn a_checkpoint_does_not_restart_an_urgent_snapshot() {
         script.link_only(&[(leader, laggard)]);
         let began = now(script);
         script.pay(leader);
-        assert!(now(script) - began <= CLAIM_LIMIT, "the shard committed nothing for too long");
-        assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
+        script.wait_for("the snapshot", |script| script.has_reached("snapshot: replaced a state"));
+        assert!(now(script) - began <= CLAIM_LIMIT, "the snapshot took too long");
         assert!(!script.has_reached("snapshot: abandoned"), "the snapshot had to begin again");
     };
     (0..8).for_each(|seed| run_with(seed, tune, play));
@@ -135,9 +134,11 @@ fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
         script.world.cuts.retain(|cut| cut.only.is_some());
         script.world.narrow_links = Some(NarrowLinks::new(LINK_BYTES_PER_S));
         let began = now(script);
-        script.expect_within(6 * CLAIM_LIMIT, "the copy", |script| claims(script).is_empty());
-        assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
-        now(script) - began
+        script.expect_within(6 * CLAIM_LIMIT, "the claim's end", |script| claims(script).is_empty());
+        let took = now(script) - began;
+        let left = 6 * CLAIM_LIMIT - took;
+        script.expect_within(left, "the copy", |script| script.has_reached("snapshot: replaced a state"));
+        took
     };
     run_with(0, |mix| checkpoint_often(mix, piece_bytes), play)
 }
@@ -150,8 +151,6 @@ fn a_snapshot_arrives_over_a_link_on_which_each_piece_is_late() {
 
 #[test]
 fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot() {
-    known_bug("claims-wait-for-a-snapshot", "a claim outlasted its limit", || {
-        let took = claim_behind_a_snapshot(2_000);
-        assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
-    });
+    let took = claim_behind_a_snapshot(2_000);
+    assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
 }

@@ -1,9 +1,9 @@
 # A claim outlasts 10 s while its shard's majority waits for a large snapshot
 
-- **Outcome:** Partly fixed.
-- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, which is expected to fail.
+- **Outcome:** Fixed in format 27, by [annexes](../decisions/annexes.md). The rest of this entry is from before that.
+- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator.
 - **Cost:** While several shards catch up over one full link, all but one have half their share of it.
-- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s. So can copying a long log.
+- **The bug:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s. So can copying a long log.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Raft lets a follower acknowledge an entry only when it has all that came before,
 The copy [no longer begins again](../fixed-bugs/checkpoint-restarts-snapshot.md), and the replica that is current [reports acked payments](../fixed-bugs/statuses-refused.md) meanwhile. The wait itself remains.
 
 Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
-only copy of a committed entry without being able to lead, so elections and rejoining would need [three new rules](../decisions/catching-up.md#not-built-acknowledging-across-a-gap). Neither was built.
+only copy of a committed entry without being able to lead, so elections and rejoining would need [three new rules](../decisions/annexes.md). Neither was built.
 
 The copy [no longer waits for senders that hang](../fixed-bugs/urgent-snapshots-displace-each-other.md#the-present-rule).
 

@@ -1,8 +1,8 @@
 # While every store is down, a spare witness stops an upgrade half way
 
-- **Outcome:** Not fixed, and no fix was tried.
-- **Test:** `sound_nodes_can_raise_the_format_of_a_spare`, in the witness, which is expected to fail.
-- **Still open:** If a witness that no shard uses has restarted while every store is down, `tollgate upgrade` begins to raise the format and cannot finish. Payments go on. Repeat the command once the stores are back.
+- **Outcome:** Fixed.
+- **Test:** `sound_nodes_can_raise_the_format_of_a_spare`, in the witness.
+- **The bug:** If a witness that no shard uses has restarted while every store is down, `tollgate upgrade` begins to raise the format and cannot finish. Payments go on. Repeat the command once the stores are back.
 
 An independent tester of our fixes (a model) upgraded a cluster with four witnesses from 1.0.0, with both stores away. The command failed twice, and said only that the spare offered formats 25 to 26. With three witnesses it passed.
 
@@ -12,4 +12,5 @@ A witness that has read no store does not know which nodes are removed. Since 59
 
 We keep that change, since before it a removed node could raise a witness's format, note a false rotation or stop the witness.
 
-Counting the raise itself as a node's word would not be enough, since one node makes the raise. Every node would have to tell each spare, unasked, that it knows of no removal.
+Now a node's raise counts as its word, just as its marks do, since its channel has begun with the removals that it knows. One node makes the raise, so the directory's members repeat it each second until the format is in use.
+The test covers the witness's half. We did not play the tester's upgrade again.
