@@ -86,7 +86,7 @@ Both cluster tests failed once, on a machine whose load had gone past 2,000, and
 | Seal | Once ledger time has passed whole periods, and their payments are archived, the leader writes their IDs. Only then may the [horizon](../../docs/architecture.md#the-horizon) drop them. |
 | Confirm | A write counts once a majority of the shard's voters have found it in every store, with a **receipt** that names its writer. So a node that has mounted a copy trims nothing. In a bucket the receipt is usually the file's own `writer` metadata. |
 | Verify | Each replica checks its shard's files in order, from a random place. |
-| Scrub | Each leader reads its streams whole from every store, and the first shard's also the sealed files. A pass is paced to take a third of `archive_read_back_s`. |
+| Scrub | [The exporter's workers](stores-at-scale.md#the-scrub) read every file whole from every store, and the first shard's leader repairs what they report. A pass is paced to take a third of `archive_read_back_s`. |
 | Answer | A look-up that is unknown or fails is `unavailable`, and never `not_found`. |
 
 ## In detail: several stores

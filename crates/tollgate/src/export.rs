@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use tokio::process::Child;
 use tokio::time::sleep;
-use tollgate_export::{Books, Error, Exporter, Limits, Source, Worker, show_time};
+use tollgate_export::{Books, Error, Exporter, Limits, Source, Worker, keep_scrubbing, show_time};
 use tollgate_local::LocalCluster;
 use tollgate_process::LogFormat;
 
@@ -19,6 +19,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 ///
 /// It talks only to the archive, and never to a node. It may be killed at any moment, and goes on from the last
 /// work that it finished. It exits with an error if the archive has a double spend.
+///
+/// It also reads every file back from every store within --read-back-s, and has the nodes repair what is damaged.
 #[derive(clap::Args)]
 pub struct Args {
     /// Make an export of all that the archive has now, print its sums, and exit
@@ -37,6 +39,9 @@ pub struct Args {
     /// How many sorts or merges to run at once. Each takes about a core, and up to 1 GiB
     #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
     tasks: u16,
+    /// The seconds within which every file is read back [default: the setting archive_read_back_s]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(10..))]
+    read_back_s: Option<u32>,
     /// Where to sort the coins that it counts for a restore or an audit [default: the folder for temporary files]
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
     scratch: PathBuf,
@@ -69,29 +74,39 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Exported {} in {} coins, as of {}.", totals.unspent(), totals.coins(), show_time(time));
         return Ok(());
     }
-    loop {
-        let pause = match exporter.catch_up(args.every).await {
-            Ok(books) => {
-                let next = SystemTime::UNIX_EPOCH
-                    + Duration::from_micros(books.map_or(0, |it| it.time))
-                    + args.every;
-                next.duration_since(SystemTime::now()).unwrap_or_default().max(LOOK_EVERY)
+    let (all, usual) = (locations.clone(), args.stores.config()?.archive_read_back());
+    let limit = args.read_back_s.map_or(usual, |seconds| Duration::from_secs(seconds.into()));
+    let scrub =
+        keep_scrubbing(move || all.iter().map(|it| it.store()).collect(), worker, limits.tasks, limit);
+    let export = async {
+        loop {
+            let pause = match exporter.catch_up(args.every).await {
+                Ok(books) => {
+                    let next = SystemTime::UNIX_EPOCH
+                        + Duration::from_micros(books.map_or(0, |it| it.time))
+                        + args.every;
+                    next.duration_since(SystemTime::now()).unwrap_or_default().max(LOOK_EVERY)
+                }
+                Err(Error::Violation(violation)) => {
+                    return Err(violation).context("the archive is not a sound ledger");
+                }
+                // Stores come back, and nodes repair their files.
+                Err(error) => {
+                    tracing::error!("{error}");
+                    RETRY_AFTER
+                }
+            };
+            sleep(pause.min(args.every)).await;
+            if stores.len() < locations.len()
+                && let Some(more) = stores::open(&locations).ok().filter(|it| it.len() > stores.len())
+            {
+                (exporter, stores) = (start(more.clone()).await?, more);
             }
-            Err(Error::Violation(violation)) => {
-                return Err(violation).context("the archive is not a sound ledger");
-            }
-            // Stores come back, and nodes repair their files.
-            Err(error) => {
-                tracing::error!("{error}");
-                RETRY_AFTER
-            }
-        };
-        sleep(pause.min(args.every)).await;
-        if stores.len() < locations.len()
-            && let Some(more) = stores::open(&locations).ok().filter(|it| it.len() > stores.len())
-        {
-            (exporter, stores) = (start(more.clone()).await?, more);
         }
+    };
+    tokio::select! {
+        never = scrub => match never {},
+        failure = export => failure,
     }
 }
 
@@ -99,6 +114,10 @@ pub async fn run(args: Args) -> Result<()> {
 pub fn start_beside(cluster: &LocalCluster) -> Result<Child> {
     let config = cluster.node(0).dir().join("node.toml");
     crate::up::start_beside(cluster, "export", |command| {
+        let mut settings = cluster.node(0).settings.iter();
+        if let Some((_, seconds)) = settings.rfind(|(key, _)| key == "archive_read_back_s") {
+            command.args(["--read-back-s", seconds]);
+        }
         command.args(["--tasks", "1", "--config"]).arg(config)
     })
 }

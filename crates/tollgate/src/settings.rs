@@ -33,7 +33,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
                        those of archive_options that are different for the mirrors
   archive_options      for S3: archive_options.endpoint, .region, .allow_http; never credentials
   archive_interval_s   the seconds between a shard's uploads to the archive [default: 10]
-  archive_read_back_s  the seconds within which every archived file is read back whole [default: 30 days]
+  archive_read_back_s  the seconds within which the exporter must read every archived file back [default: 30 days]
   raise_format_after_s for how long all must have run a newer build before the format is raised [default: a day]
   archive_delay_ms     for measurements, a delay before every call to the archive [default: 0]
   feed_rate            bytes of payments a second that the node reads for the feed [default: 64MiB]

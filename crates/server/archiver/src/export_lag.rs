@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
-use tollgate_lane::Phase;
+use tollgate_lane::{Phase, ReplicaStats};
 use tollgate_topology::{GroupId, Timestamp};
 
 use crate::archiver::Archiver;
@@ -19,15 +19,18 @@ pub(super) async fn run(archiver: Arc<Archiver>) {
     let (started, interval) = (Instant::now(), archiver.settings.upload_interval);
     sleep(LATE_AFTER.min(FIRST_LOOK_AFTER * interval)).await;
     loop {
-        let replicas = archiver.lanes.replicas().await;
-        let mut led = replicas.iter().filter(|it| it.status.phase == Phase::Leading);
-        let lag = match led.find(|it| it.status.group != GroupId::DIRECTORY && it.status.group.first() == 0) {
+        let lag = match led_first_shard(&archiver).await {
             Some(shard) => longest_lag(&archiver, started, shard.ledger_time).await,
             None => Duration::ZERO,
         };
         *archiver.export_lag.lock() = (lag > LATE_AFTER).then_some(lag);
         sleep(LATE_AFTER.min(LOOK_EVERY * interval)).await;
     }
+}
+
+pub(crate) async fn led_first_shard(archiver: &Archiver) -> Option<ReplicaStats> {
+    let mut led = archiver.lanes.replicas().await.into_iter().filter(|it| it.status.phase == Phase::Leading);
+    led.find(|it| it.status.group != GroupId::DIRECTORY && it.status.group.first() == 0)
 }
 
 /// A store with no manifest of this epoch has lagged for as long as this process has run.

@@ -37,7 +37,7 @@ struct HealthRecord {
     failed_read: Option<FailedRead>,
     /// What is wrong with a file that this node has read back, until that file is restored.
     lost_files: BTreeMap<FileCheck, String>,
-    /// See [`tollgate_archive::Scrub::all_read_since`]. It is the earliest of this node's folders.
+    /// See [`tollgate_archive::Scrub::all_read_since`]. It is the earliest of all workers.
     all_read_since: Option<u64>,
     is_loss_accepted: bool,
     /// The stores that the other nodes have, and this one does not reach.
@@ -303,8 +303,8 @@ impl ArchiveHealth {
             raise(AlarmKind::ArchiveBehind, Some(group), message);
         } else if unread_s > settings.read_back_within.as_secs() {
             let message = format!(
-                "{me} is behind in reading the archive back: some files have not been checked for {} s or more, \
-                 so damage to one store may be unnoticed",
+                "the exporter is behind in reading the archive back: some files have not been checked for {} s or more, \
+                 so damage to one store may be unnoticed. Check that every worker of `tollgate export` is running",
                 settings.read_back_within.as_secs()
             );
             raise(AlarmKind::ArchiveBehind, None, message);

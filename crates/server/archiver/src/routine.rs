@@ -1,7 +1,7 @@
 //! The pace of the checks that run for ever.
 //!
 //! A bucket charges for each request, twelve times as much for a listing as for a read, and often for each byte. So there the
-//! checks go little faster than the deadline for reading back demands (journal/decisions/archive-bill.md).
+//! checks go a hundred times slower (journal/decisions/archive-bill.md).
 
 use std::time::Duration;
 
@@ -15,8 +15,6 @@ pub(crate) struct RoutinePace {
     pub per_file: Duration,
     /// The walk reads a file whole while it is within this rate. Of the others, it checks only the index.
     pub walk_bytes_per_s: f64,
-    /// The least that the scrub reads from each store, unless its files are so small that requests are the limit.
-    pub scrub_bytes_per_s: f64,
 }
 
 impl RoutinePace {
@@ -25,7 +23,6 @@ impl RoutinePace {
         upload_skew: Duration::ZERO,
         per_file: Duration::from_millis(200),
         walk_bytes_per_s: (256 << 10) as f64,
-        scrub_bytes_per_s: (1 << 20) as f64,
     };
 
     /// For an archive of which any store is a bucket.
@@ -34,6 +31,5 @@ impl RoutinePace {
         upload_skew: Duration::from_secs(120),
         per_file: Duration::from_secs(20),
         walk_bytes_per_s: (2 << 10) as f64,
-        scrub_bytes_per_s: (2 << 10) as f64,
     };
 }

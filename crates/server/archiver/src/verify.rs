@@ -1,5 +1,5 @@
 //! Reading back the archived files of this node's shards, slowly and for ever, and raising an alarm about any that is
-//! lost or damaged in every store. This walk knows which files must exist. The [scrub](crate::scrub) knows only those that
+//! lost or damaged in every store. This walk knows which files must exist. The [scrub](tollgate_archive::Scrub) knows only those that
 //! do, but reads each of them whole by a deadline.
 
 use std::collections::BTreeMap;

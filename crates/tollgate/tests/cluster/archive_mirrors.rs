@@ -189,15 +189,41 @@ async fn the_stores_are_compared_at_their_own_pace_however_seldom_shards_upload(
     }
 }
 
-/// Nothing is read back while a store is away.
+/// It reads every file back within 10 s, until the result is dropped.
+fn start_exporter(cluster: &TestCluster) -> tokio::process::Child {
+    let mut command = tokio::process::Command::from(cluster.local.command());
+    command.args(["export", "--read-back-s", "10"]).kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn a_node_repairs_what_the_exporter_reports_and_raises_an_alarm_if_it_cannot() {
+    let cluster = TestCluster::start_as(spec(&[("archive_read_back_s", "10")])).await;
+    cluster.coins(3).await;
+    cluster.wait_until_archived().await;
+    // Nodes look only at their own streams, so only the scrub comes to this one, as to those of an ended epoch.
+    let segment = tables(&cluster.local.archive_dir().join(names::streams(0))).remove(0);
+    let stray = format!("{}/{:016}/{}", names::stream(0, 1), 0, segment.file_name().unwrap().display());
+    for store in cluster.local.archive_dirs() {
+        fs::create_dir_all(store.join(&stray).parent().unwrap()).unwrap();
+        fs::write(store.join(&stray), "rot").unwrap();
+    }
+    let _exporter = start_exporter(&cluster);
+    cluster.wait_for_alarm(tollgate_admin::AlarmKind::ArchiveDamaged, &stray).await;
+
+    let origin = names::origin(0, 1);
+    let [one, other] = cluster.local.archive_dirs().map(|it| it.join(&origin));
+    fs::copy(segment.ancestors().nth(2).unwrap().join("origin"), &one).unwrap();
+    eventually("the repair", async || other.exists().then_some(())).await;
+}
+
+/// Nothing is read back while a store is away, or no exporter runs.
 #[tokio::test]
 async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {
     let mut cluster = TestCluster::start_as(spec(&[("archive_read_back_s", "10")])).await;
     cluster.coins(3).await;
     cluster.wait_until_archived().await;
     let [_, store] = cluster.local.archive_dirs();
-    let has_begun = async || store.join(names::scrub(0, None)).exists().then_some(());
-    eventually("the reading back to begin", has_begun).await;
+    let progress = store.join(names::scrub("000000-ids-0"));
     let is_behind = async |cluster: &TestCluster| {
         let mut alarms = Vec::new();
         for node in 0..3 {
@@ -205,15 +231,22 @@ async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {
         }
         Some(alarms.iter().any(|alarm| alarm.message.contains("behind in reading the archive back")))
     };
+    eventually("the alarm for want of an exporter", async || is_behind(&cluster).await.filter(|&it| it))
+        .await;
+    let exporter = start_exporter(&cluster);
+    eventually("the reading back to begin", async || progress.exists().then_some(())).await;
+    eventually("that alarm to end", async || is_behind(&cluster).await.filter(|&it| !it)).await;
 
     fs::rename(&store, store.with_extension("away")).unwrap();
     eventually("the alarm", async || is_behind(&cluster).await.filter(|&it| it)).await;
     cluster.local.kill_all();
+    { exporter }.kill().await.unwrap();
     _ = fs::remove_dir_all(&store);
     fs::rename(store.with_extension("away"), &store).unwrap();
-    let before = fs::read(store.join(names::scrub(0, None))).unwrap();
+    let before = fs::read(&progress).unwrap();
     cluster.local.start().await.unwrap();
-    let has_gone_on = async || (fs::read(store.join(names::scrub(0, None))).ok()? != before).then_some(());
+    let _exporter = start_exporter(&cluster);
+    let has_gone_on = async || (fs::read(&progress).ok()? != before).then_some(());
     eventually("the reading back to go on", has_gone_on).await;
     eventually("the alarm to end", async || is_behind(&cluster).await.filter(|&it| !it)).await;
 }

@@ -41,6 +41,7 @@ pub struct Crew {
 impl Crew {
     /// The process is the first of `workers`, whose number it ignores.
     pub async fn new(source: &Source, workers: Worker, scratch: &Path, limits: Limits) -> Result<Self> {
+        let source = &if workers.count == 1 { source.clone() } else { source.as_reader(0) };
         let (commons, _folder) = match workers.count {
             1 => Stores::scratch(source.ledger(), scratch)
                 .await
@@ -163,9 +164,8 @@ impl Crew {
 
     /// Neighbours go together, since they may have had one stream.
     fn group<'a>(&self, ranges: &'a [IdRange], least: usize) -> impl Iterator<Item = &'a [IdRange]> {
-        let shares = if self.workers == 1 { self.bench.limits.tasks } else { self.workers }
-            .max(least)
-            .min(ranges.len());
+        let at_once = if self.workers == 1 { self.bench.limits.tasks } else { self.workers };
+        let shares = least.max(1).next_multiple_of(at_once).min(ranges.len());
         (0..shares).map(move |it| &ranges[it * ranges.len() / shares..(it + 1) * ranges.len() / shares])
     }
 

@@ -69,9 +69,9 @@ impl Source {
         Self::of(self.stores.clone(), &self.stores.on_each(Archive::epochs).await?.concat(), epoch)
     }
 
-    /// Many readers together then draw evenly on all stores.
+    /// For one of many readers. They draw evenly on all stores, and repeat a call that fails in a way that may pass.
     pub fn as_reader(&self, number: usize) -> Self {
-        Self { stores: self.stores.clone().beginning_with(number), ..self.clone() }
+        Self { stores: self.stores.clone().in_crowd(number), ..self.clone() }
     }
 
     fn of(stores: Stores, epochs: &[Epoch], last: Option<u32>) -> Result<Self> {

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::sleep;
 use tollgate_archive::exports::{Encoded, Folder};
 use tollgate_archive::{
     Archive, ArchiveLimits, ArchiveManifest, Epoch, Error, Finding, Result, Store, StreamCursor,
@@ -19,6 +20,9 @@ use tollgate_topology::IdRange;
 /// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
 const REST: Duration = Duration::from_secs(120);
 const READS_AT_ONCE: usize = 64;
+/// Many readers together may overload a store, and one failed call would cost each of them minutes of work.
+const RETRIES_IN_A_CROWD: u32 = 4;
+const FIRST_RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct Stores {
@@ -28,6 +32,7 @@ pub(crate) struct Stores {
     needs_all: bool,
     /// The member that a read asks first.
     first: usize,
+    retries: u32,
     /// The epochs of the history that is being read.
     epochs: Arc<[Epoch]>,
     /// Those of them whose cluster was started from a backup.
@@ -53,6 +58,7 @@ impl Stores {
             reads: Semaphore::new(READS_AT_ONCE).into(),
             needs_all: false,
             first: 0,
+            retries: 0,
             epochs: [].into(),
             gone_back: Arc::default(),
         }
@@ -71,8 +77,8 @@ impl Stores {
         Self { needs_all: true, ..self }
     }
 
-    pub fn beginning_with(self, number: usize) -> Self {
-        Self { first: number % self.members.len(), ..self }
+    pub fn in_crowd(self, number: usize) -> Self {
+        Self { first: number % self.members.len(), retries: RETRIES_IN_A_CROWD, ..self }
     }
 
     pub fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
@@ -109,6 +115,24 @@ impl Stores {
     where
         F: Future<Output = Result<Option<T>>>,
     {
+        self.patiently(|| self.find_once(&read)).await
+    }
+
+    async fn patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        for retry in 0..self.retries {
+            match attempt().await {
+                Err(error) if error.is_transient() => {}
+                outcome => return outcome,
+            }
+            sleep(FIRST_RETRY * (1 << retry)).await;
+        }
+        attempt().await
+    }
+
+    async fn find_once<'a, T, F>(&'a self, read: impl Fn(&'a Archive) -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
         let _turn = self.reads.acquire().await;
         if self.needs_all {
             let mut asks = Vec::new();
@@ -130,6 +154,13 @@ impl Stores {
 
     /// What each store answered. It fails if none did, or one that is needed is out.
     pub async fn on_each<'a, T, F>(&'a self, call: impl Fn(&'a Archive) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.patiently(|| self.on_each_once(&call)).await
+    }
+
+    async fn on_each_once<'a, T, F>(&'a self, call: impl Fn(&'a Archive) -> F) -> Result<Vec<T>>
     where
         F: Future<Output = Result<T>>,
     {

@@ -9,7 +9,6 @@
 //! directory must still hold that very file after each call, since another directory may have been mounted meanwhile.
 
 mod repair;
-mod scrub;
 mod side_files;
 mod working;
 mod writes;
@@ -28,9 +27,8 @@ use tollgate_archive_rules::{Accepted, Record, StreamCursor, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
 
-pub(crate) use self::repair::checked_file;
 pub use self::repair::{Comparison, Verified};
-pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
+pub(crate) use self::repair::{Content, checked_file};
 pub(crate) use self::side_files::{side_file, side_files};
 pub use self::working::Answers;
 pub use self::writes::Writer;

@@ -1,6 +1,6 @@
 //! Finding the files that one store has lost, and copying them from another.
 //!
-//! Comparing listings finds a lost or truncated file at a thousand files a request. Only [reading files back](super::scrub)
+//! Comparing listings finds a lost or truncated file at a thousand files a request. Only [reading files back](crate::Scrub)
 //! finds damaged rows, and only a shard's [walk](crate::Walk) a file that every store has lost. A file that passes its checks is never replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -204,11 +204,6 @@ impl Mirrors {
 
     /// Gives a file to each store in which it is absent or damaged, and returns whether there was any.
     pub async fn restore(&self, name: &str) -> Result<bool> {
-        Ok(self.restore_and_read(name).await?.0)
-    }
-
-    /// Like [`Self::restore`]. For a segment or an origin, it also returns where the stream goes on.
-    pub(super) async fn restore_and_read(&self, name: &str) -> Result<(bool, Option<StreamCursor>)> {
         let copies = self.copies(|archive| archive.checked_file(name)).await?;
         let sound = || copies.iter().flatten().flatten();
         let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
@@ -221,8 +216,7 @@ impl Mirrors {
         if sound().any(|(_, other)| other != content) {
             return Err(Error::Mismatch { name: name.into() });
         }
-        let next = if let Content::Cursor(next) = content { Some(*next) } else { None };
-        Ok((self.give(name, file.clone(), copies).await?, next))
+        self.give(name, file.clone(), copies).await
     }
 
     /// What each store has of a file, or what is wrong with it there. It fails if a store cannot tell.

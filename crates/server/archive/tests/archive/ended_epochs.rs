@@ -6,6 +6,7 @@ use tollgate_archive::*;
 use tollgate_topology::IdRange;
 
 use crate::mirrors::{Sites, append, flip_a_bit, node_in_epoch, writer};
+use crate::scrub::{Pair, stores_of};
 use crate::support::*;
 
 /// A node of epoch 1, and the names of the three segments of epoch 0.
@@ -67,13 +68,12 @@ async fn a_store_that_passes_its_comparison_has_every_file_but_those_that_are_an
 async fn the_scrub_reports_any_segment_of_an_ended_epoch_that_every_store_has_lost_until_it_is_back() {
     let sites = Sites::new().await;
     let (node, segments) = after_an_upgrade(&sites, None).await;
-    let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
-    let mut scrub = node.resume_scrub(folder, 0).await.unwrap();
+    let mut pair = Pair::new(&node, stores_of(&sites), 0, 0).await;
     let mut fault = async || {
         for _ in 0..6 {
-            scrub.step(&node, 0, 1_000).await.unwrap();
+            pair.step(0).await.unwrap();
         }
-        scrub.fault().map(String::from)
+        pair.fault.clone()
     };
     for name in segments {
         assert_eq!(fault().await, None);

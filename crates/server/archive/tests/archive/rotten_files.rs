@@ -8,6 +8,7 @@ use tollgate_topology::IdRange;
 
 use crate::memory::{Faulty, in_memory};
 use crate::mirrors::{append, node_on, writer};
+use crate::scrub::Pair;
 use crate::support::*;
 
 /// Two stores with one segment, a node that has read nothing yet, and the segment's name.
@@ -35,25 +36,25 @@ async fn a_read_that_meets_the_file_is_answered_and_has_it_restored() {
 async fn the_scrub_names_a_file_that_no_store_can_read_and_restores_it_once_one_can() {
     let (servers, node, name) = with_a_segment().await;
     servers.iter().for_each(|server| _ = server.rotten.lock().insert(name.clone()));
-    let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
-    let mut scrub = node.resume_scrub(folder, 1).await.unwrap();
+    let mut pair = Pair::new(&node, servers.clone().map(|it| Store::new(it)).into(), 0, 1).await;
     for now in 1..3 {
-        scrub.step(&node, now, 1_000).await.unwrap();
+        pair.step(now).await.unwrap();
     }
-    assert!(scrub.fault().unwrap().contains(&name));
+    assert!(pair.fault.as_ref().unwrap().contains(&name));
 
     servers[1].rotten.lock().clear();
-    assert_eq!(scrub.step(&node, 3, 1_000).await.unwrap().restored, [name]);
-    assert!(scrub.fault().is_none() && servers[0].rotten.lock().is_empty());
+    pair.step(3).await.unwrap();
+    assert_eq!(pair.restored, [name]);
+    assert!(pair.fault.is_none() && servers[0].rotten.lock().is_empty());
 }
 
 #[tokio::test]
 async fn a_scrub_whose_own_record_cannot_be_read_begins_again() {
     let (servers, node, name) = with_a_segment().await;
-    servers[0].rotten.lock().extend([name.clone(), names::scrub(0, Some(0))]);
-    let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
-    let mut scrub = node.resume_scrub(folder, 1).await.unwrap();
-    assert_eq!(scrub.step(&node, 1, 1_000).await.unwrap().restored, [name]);
+    servers[0].rotten.lock().extend([name.clone(), names::scrub("000000-00000000")]);
+    let mut pair = Pair::new(&node, servers.map(|it| Store::new(it)).into(), 0, 1).await;
+    pair.step(1).await.unwrap();
+    assert_eq!(pair.restored, [name]);
 }
 
 #[tokio::test]

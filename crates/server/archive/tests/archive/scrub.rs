@@ -23,9 +23,44 @@ async fn with_segments(count: usize) -> (Sites, Vec<String>) {
     (sites, names)
 }
 
-async fn scrub_of_stream(node: &Mirrors, now: u64) -> Scrub {
-    let folders = node.scrub_folders(&[IdRange::ALL]).await.unwrap();
-    node.resume_scrub(folders[1], now).await.unwrap()
+/// A worker's scrub of one folder, and a node that acts on it.
+pub struct Pair<'a> {
+    pub node: &'a Mirrors,
+    pub stores: ScrubbedStores,
+    pub scrub: Scrub,
+    pub restored: Vec<String>,
+    /// Why the node could not repair some suspect at the last step.
+    pub fault: Option<String>,
+}
+
+impl<'a> Pair<'a> {
+    /// The streams come first among an epoch's folders.
+    pub async fn new(node: &'a Mirrors, stores: Vec<Store>, folder: usize, now: u64) -> Self {
+        let stores = ScrubbedStores::open(stores).await.unwrap();
+        let scrub = Scrub::resume(&stores, stores.folders().await.unwrap()[folder], now).await.unwrap();
+        Self { node, stores, scrub, restored: Vec::new(), fault: None }
+    }
+
+    pub async fn step(&mut self, now: u64) -> Result<ScrubStep> {
+        let step = self.scrub.step(&self.stores, now, LIMIT_S).await;
+        self.fault = None;
+        for name in self.scrub.suspects() {
+            match self.node.restore(name).await {
+                Ok(has_restored) => self.restored.extend(has_restored.then(|| name.clone())),
+                Err(error) if error.is_outage() => {}
+                Err(error) => self.fault = Some(error.to_string()),
+            }
+        }
+        step
+    }
+}
+
+pub fn stores_of(sites: &Sites) -> Vec<Store> {
+    sites.0.iter().map(|site| site.store.clone()).collect()
+}
+
+async fn count_folders(sites: &Sites) -> usize {
+    ScrubbedStores::open(stores_of(sites)).await.unwrap().folders().await.unwrap().len()
 }
 
 /// Damages a row of the segment of this number.
@@ -44,9 +79,9 @@ async fn one_pass_restores_the_rows_that_nobody_reads_in_either_store() {
         let has_row = |path: &&PathBuf| fs::read(path).unwrap().windows(32).any(|it| it == wanted.0);
         damage_row(sealed.iter().find(has_row).unwrap(), &wanted);
 
-        for folder in node.scrub_folders(&[IdRange::ALL]).await.unwrap() {
-            let mut scrub = node.resume_scrub(folder, START).await.unwrap();
-            while !scrub.step(&node, START, LIMIT_S).await.unwrap().has_ended_pass {}
+        for folder in 0..count_folders(&sites).await {
+            let mut pair = Pair::new(&node, stores_of(&sites), folder, START).await;
+            while !pair.step(START).await.unwrap().has_ended_pass {}
         }
         for folder in [names::streams(0), names::ids(0)] {
             fs::remove_dir_all(&sites.paths(&folder)[1 - store]).unwrap();
@@ -81,12 +116,12 @@ async fn one_pass_restores_the_rows_of_every_epoch_in_a_directory_and_on_s3() {
         let (sound, mut restored) = (contents(), 0);
         paths.iter().for_each(|path| damage_row(path, &wanted));
 
-        for folder in node.scrub_folders(&[IdRange::ALL]).await.unwrap() {
+        for folder in 0..count_folders(&sites).await {
             // Each step goes by the record that the one before has left in the stores.
             for now in START.. {
-                let mut scrub = node.resume_scrub(folder, now).await.unwrap();
-                let step = scrub.step(&node, now, LIMIT_S).await.unwrap();
-                restored += step.restored.len();
+                let mut pair = Pair::new(&node, stores_of(&sites), folder, now).await;
+                let step = pair.step(now).await.unwrap();
+                restored += pair.restored.len();
                 if step.has_ended_pass {
                     break;
                 }
@@ -102,7 +137,7 @@ fn files_below(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_below(&path) } else { vec![path] }).collect()
 }
 
-/// Each step is taken by another node, which has just started, and as late as the step before allows.
+/// Each step is taken by another worker, which has just started, and as late as the step before allows.
 #[tokio::test]
 async fn each_file_is_read_within_the_limit_whatever_the_size_and_however_often_nodes_restart() {
     for count in [1, 20, 70] {
@@ -113,10 +148,10 @@ async fn each_file_is_read_within_the_limit_whatever_the_size_and_however_often_
             while unrestored > 0 {
                 assert!(now - damaged_at <= LIMIT_S, "{unrestored} of {count} files are overdue");
                 let node = sites.node(rand::random_range(1..4)).await;
-                let mut scrub = scrub_of_stream(&node, now).await;
-                assert!(now - scrub.all_read_since() <= LIMIT_S, "there would be an alarm");
-                let step = scrub.step(&node, now, LIMIT_S).await.unwrap();
-                unrestored -= step.restored.len();
+                let mut pair = Pair::new(&node, stores_of(&sites), 0, now).await;
+                assert!(now - pair.scrub.all_read_since() <= LIMIT_S, "there would be an alarm");
+                let step = pair.step(now).await.unwrap();
+                unrestored -= pair.restored.len();
                 now += step.time_allowed.as_secs().max(1);
             }
         }
@@ -127,13 +162,13 @@ async fn each_file_is_read_within_the_limit_whatever_the_size_and_however_often_
 async fn a_folder_that_has_fallen_behind_says_so_through_restarts_and_is_read_without_a_pause() {
     let ((sites, _), late) = (with_segments(20).await, START + 2 * LIMIT_S);
     let node = sites.node(1).await;
-    scrub_of_stream(&node, START).await.step(&node, START, LIMIT_S).await.unwrap();
+    Pair::new(&node, stores_of(&sites), 0, START).await.step(START).await.unwrap();
     for _step in 0..20 {
-        let mut scrub = scrub_of_stream(&node, late).await;
-        if scrub.all_read_since() != START {
-            return assert_eq!(scrub.all_read_since(), late);
+        let mut pair = Pair::new(&node, stores_of(&sites), 0, late).await;
+        if pair.scrub.all_read_since() != START {
+            return assert_eq!(pair.scrub.all_read_since(), late);
         }
-        assert!(scrub.step(&node, late, LIMIT_S).await.unwrap().time_allowed.is_zero());
+        assert!(pair.step(late).await.unwrap().time_allowed.is_zero());
     }
     panic!("it never caught up");
 }
@@ -145,16 +180,21 @@ async fn a_file_that_no_store_has_sound_is_remembered_and_holds_up_no_other() {
     [(0, 0), (0, 1), (19, 1)].into_iter().for_each(|(segment, store)| damage(&sites, &names, segment, store));
     let mut restored = Vec::new();
     for now in START..START + 10 {
-        restored.extend(scrub_of_stream(&node, now).await.step(&node, now, LIMIT_S).await.unwrap().restored);
+        let mut pair = Pair::new(&node, stores_of(&sites), 0, now).await;
+        pair.step(now).await.unwrap();
+        restored.extend(pair.restored);
     }
     assert_eq!(restored, [names[19].clone()]);
 
-    let mut scrub = scrub_of_stream(&node, START + 10).await;
-    scrub.step(&node, START + 10, LIMIT_S).await.unwrap();
-    assert!(scrub.fault().unwrap().contains(&names[0]) && scrub.all_read_since() == START);
+    let mut pair = Pair::new(&node, stores_of(&sites), 0, START + 10).await;
+    pair.step(START + 10).await.unwrap();
+    assert!(pair.fault.as_ref().unwrap().contains(&names[0]) && pair.scrub.all_read_since() == START);
     fs::write(&sites.paths(&names[0])[0], sound).unwrap();
-    assert_eq!(scrub.step(&node, START + 10, LIMIT_S).await.unwrap().restored, [names[0].clone()]);
-    assert!(scrub.fault().is_none() && scrub.all_read_since() > START);
+    for _repair_and_see_it in 0..2 {
+        pair.step(START + 10).await.unwrap();
+    }
+    assert_eq!(pair.restored, [names[0].clone()]);
+    assert!(pair.fault.is_none() && pair.scrub.all_read_since() > START);
 }
 
 #[tokio::test]
@@ -171,32 +211,65 @@ async fn an_unmount_in_a_pass_is_no_damage_and_has_no_file_skipped() {
     }
     let node = node_in_epoch(1, &sites.0.each_ref().map(|site| site.store.clone()), 1).await;
     damage(&sites, &names, 50, 0);
-    let mut scrub = scrub_of_stream(&node, START).await;
-    scrub.step(&node, START, LIMIT_S).await.unwrap();
+    let mut pair = Pair::new(&node, stores_of(&sites), 0, START).await;
+    pair.step(START).await.unwrap();
 
     let away = tempfile::tempdir().unwrap();
     fs::rename(&sites.0[1].root, &away).unwrap();
     for _ in 0..10 {
-        _ = scrub.step(&node, START, LIMIT_S).await;
-        assert_eq!(scrub.fault(), None);
+        _ = pair.step(START).await;
+        assert_eq!((&pair.fault, pair.scrub.suspects().count()), (&None, 0));
     }
     fs::rename(&away, &sites.0[1].root).unwrap();
-    let mut restored = Vec::new();
-    loop {
-        let step = scrub.step(&node, START, LIMIT_S).await.unwrap();
-        restored.extend(step.restored);
-        if step.has_ended_pass {
-            return assert_eq!(restored, [names[50].clone()]);
-        }
-    }
+    while !pair.step(START).await.unwrap().has_ended_pass {}
+    assert_eq!(pair.restored, [names[50].clone()]);
 }
 
 #[tokio::test]
-async fn every_folder_belongs_to_one_shard_however_the_shards_are_split() {
-    let (sites, _) = with_segments(1).await;
+async fn a_pass_waits_for_the_nodes_and_skips_nothing_however_many_files_are_damaged() {
+    let (sites, names) = with_segments(100).await;
+    (0..100).for_each(|segment| damage(&sites, &names, segment, 0));
+    let (node, damaged) = (sites.node(1).await, fs::read(&sites.paths(&names[0])[0]).unwrap());
+    let mut pair = Pair::new(&node, stores_of(&sites), 0, START).await;
+    for _ in 0..20 {
+        assert!(!pair.scrub.step(&pair.stores, START, LIMIT_S).await.unwrap().has_ended_pass);
+    }
+    assert!(pair.scrub.is_held_up());
+    assert_eq!(fs::read(&sites.paths(&names[0])[0]).unwrap(), damaged, "a worker repairs nothing");
+    while !pair.step(START).await.unwrap().has_ended_pass {}
+    assert_eq!(pair.restored, names);
+}
+
+#[tokio::test]
+async fn every_sealed_file_is_in_one_folder() {
+    let sites = Sites::new().await;
     let node = sites.node(1).await;
-    let halves = [IdRange { first: 0, last: 99 }, IdRange { first: 100, last: u32::MAX }];
-    let mut folders = node.scrub_folders(&halves[..1]).await.unwrap();
-    folders.extend(node.scrub_folders(&halves[1..]).await.unwrap());
-    assert_eq!((folders.len(), &folders), (2, &node.scrub_folders(&[IdRange::ALL]).await.unwrap()));
+    seal(&node, 0..SEALED_UNTIL, &[]).await.unwrap();
+    for start in (0..80).map(|it| SEALED_UNTIL + it * PERIOD) {
+        seal(&node, start..start + PERIOD, &[]).await.unwrap();
+    }
+    let sealed = &sites.paths(&names::ids(0))[1];
+    let (count, mut suspects) = (files_below(sealed).len(), 0);
+    fs::remove_dir_all(sealed).unwrap();
+    for folder in 0..count_folders(&sites).await {
+        let Pair { mut scrub, stores, .. } = Pair::new(&node, stores_of(&sites), folder, START).await;
+        while !scrub.step(&stores, START, LIMIT_S).await.unwrap().has_ended_pass {}
+        assert!(scrub.suspects().count() < count / 4);
+        suspects += scrub.suspects().count();
+    }
+    assert_eq!(suspects, count);
+}
+
+#[tokio::test]
+async fn the_reports_together_are_as_old_as_a_worker_that_is_absent_or_has_had_another_part() {
+    let sites = Sites::new().await;
+    let (stores, archive) = (ScrubbedStores::open(stores_of(&sites)).await.unwrap(), sites.0[1].open().await);
+    let since_after = async |worker, workers, all_read_since| {
+        ScrubReport { workers, all_read_since, suspects: [].into() }.write(&stores, worker).await.unwrap();
+        ScrubReport::read_all(&archive, 1).await.unwrap().all_read_since
+    };
+    assert_eq!(since_after(1, 2, 5).await, 1);
+    assert_eq!(since_after(0, 2, 7).await, 5);
+    assert_eq!(since_after(0, 3, 8).await, 1);
+    assert_eq!(since_after(0, 1, 9).await, 9);
 }
