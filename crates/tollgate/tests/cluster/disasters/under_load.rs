@@ -141,3 +141,21 @@ pub async fn check_acks(cluster: &TestCluster, acked: &[SignedPayment]) -> BTree
     cluster.assert_spent(&Vec::from_iter(kept.iter().map(|it| it.payment().input(0)))).await;
     kept.iter().map(SignedPayment::id).collect()
 }
+
+/// Worker 3 never starts, so the commands also do a share that is late.
+#[tokio::test]
+async fn the_exporters_workers_share_a_restore_that_has_no_export() {
+    let mut old = TestCluster::start_as(spec(3)).await;
+    let coins = old.coins(COINS).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    let (acked, _) = destroy_under_load(&mut old, coins).await;
+    let _workers = ["1", "2"].map(|number| {
+        let mut command = tokio::process::Command::from(old.local.command());
+        command.args(["export", "--workers", "4", "--worker", number]).kill_on_drop(true).spawn().unwrap()
+    });
+    let plan = Plan::make(old.local.dir(), "--retire --workers 3");
+    let new = start(plan.found(spec(3), &["--workers", "4"]).unwrap(), &old.issuer, &old.alice).await;
+    check_acks(&new, &acked).await;
+    assert_eq!(new.audit().await.unspent, 10 * COINS as u128);
+    assert!(!old.local.archive_dir().join("exports/manifests").exists());
+}
