@@ -101,6 +101,7 @@
 - [Many small machines: packets, hops and the slowest percent](many-small-machines.md)
 - [One bound on the memory of all clients](many-tokens.md)
 - [What a validator and its messages cost](message-costs.md)
+- [A message must not miss its stop](missed-stops.md)
 - [Moves and repairs that do not weaken a shard](moves-and-repairs.md)
 - [Three more twin bugs, and the end of inheritance](naming-starts.md)
 - [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)

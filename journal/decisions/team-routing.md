@@ -22,7 +22,7 @@ A small machine spends its CPU on packets, syncs and waking threads. If one node
 - **The hub alone judges the load,** by the bytes that it is asked and the packets that direct links would need. Its packets tell its followers. A lull must last 3 s, so that an election does not end the relaying.
 - **A grid relays even while it is quiet,** since most direct requests would each need a handshake.
 - **Two rules of pacing remain.** A quiet team paces itself by the budget, and so do up to 24 nodes that share the leading. What is left of the grid of nodes serves more than 24 large machines, and format 26.
-- **The beat** has up to four stops: team, row, column, entries. A grant leaves at its commit only if it has missed the row's stop, since it would otherwise gain nothing, and only among at most nine teams.
+- **The beat** has up to four stops: team, row, column, entries. Their [spacing](missed-stops.md) was measured later. A grant leaves at its commit only if it has missed the row's stop, since it would otherwise gain nothing, and only among at most nine teams.
 - **Responses** cost 0.2 ms of their budget for each stream, not 2 ms, and so nearly always leave at once.
 
 ## Figures on one machine

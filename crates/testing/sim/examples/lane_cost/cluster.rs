@@ -74,7 +74,8 @@ impl Cluster {
             role: NodeRole::Both,
         };
         let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
-        let (profiles, replicas_per_node) = ((0..nodes).map(profile).collect(), Some(shards_of_a_team as u32));
+        let (profiles, replicas_per_node) =
+            ((0..nodes).map(profile).collect(), Some(shards_of_a_team as u32));
         let settings = Settings { balancing: false, replicas_per_node, ..Settings::default() };
         let genesis = Genesis::lay_out(ledger, TagKey([1; 16]), profiles, 3, Vec::new(), settings).unwrap();
         let founder = |NodeProfile { name, zone, peer_address, .. }| {
@@ -117,7 +118,8 @@ impl Cluster {
     /// Gives the request to the first or the second follower of the payment's home, or of any shard if clients do not route.
     pub fn ask(&mut self, payment: PaymentId, request: ClientRequest<Payment>) {
         let any = u32::from_le_bytes(*payment.0[24..].first_chunk().expect("an ID is longer"));
-        let members = self.map.route(if self.clients_route { payment.prefix() } else { any }).membership.nodes();
+        let members =
+            self.map.route(if self.clients_route { payment.prefix() } else { any }).membership.nodes();
         let mut followers = members.filter(|&it| self.nodes[index(it)].leader != it);
         let follower = followers.nth(usize::from(payment.0[20] % 2)).expect("a team has one leader");
         drop(followers);
