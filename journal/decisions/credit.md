@@ -83,12 +83,15 @@ The first column's p50 rose because the payments that need the starved team are 
 The second and third rows gained nothing here, and are kept for what the real machines showed. There, a threshold of 88% alone had 1,953 refusals and a p99 of 516 ms with a zone killed, where the run before had 2 million and 4,293.
 But a control in a quieter minute did as well, so that shows no gain. Offered 1.1 million a second, they accepted 608,000 with it and 562,000 without, once each.
 
+A line now stays long unless most shards are pressed. When one leader of three ran at half speed for 3 s at 60% of the load, that cut refusals from 579 to 72, and raised the p99 of the admitted from 954 to 1,080 ms.
+For 5 s, it cut them from 2,217 to 608, and raised it from 1,316 to 1,806.
+
 These lost. With random stalls, runs differ by a tenth, so we trust only the large differences.
 
 - A threshold of 88% let the span grow to its longest whenever a leader paused. With hops of 20 ms and twice the load, it accepted 81%, against 95%.
 - A span of at least 0.6 of a late write took the overload's p50 past 300 ms.
 - Stopping signatures once a quarter of the shards have lines let one slow team halve everybody's goodput.
-- Shorter lines changed nothing.
+- Shorter lines in a general overload changed nothing.
 
 ## The options
 
@@ -125,5 +128,5 @@ These lost. With random stalls, runs differ by a tenth, so we trust only the lar
 - **The limit** is the rate of replies times the span, plus its root and 1 for a busy leader, or plus 2 to 32 for a slow shard. It does not fall while writes are quick. A gap in the replies counts as 200 ms at most, since slow disks answer in bursts.
   If the limit is used up by payments that never reach the shard, it grows by half at each tick. It ends a second after it was last used up or needed.
 - **Signatures stop** while lines wait for busy leaders at more shards than are not pressed, or at over half.
-- **A line** is short once its limit has been used up for 1.2 s longer than it has not. Each client may always have four payments in it.
+- **A line** is short once its limit has been used up for 1.2 s longer than it has not, if half of the shards are pressed. Each client may always have four payments in it.
 - **A blind copy** is one that only a timer calls for. A shard gets 32 a second, and four more for each reply to a call that was copied. Parked calls do not count. A status query goes to a shard's members after 1 s, and not 200 ms, while its leader is busy and answering.

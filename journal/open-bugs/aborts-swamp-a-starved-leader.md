@@ -20,3 +20,8 @@ Credit bounds the claims by the shard's rate, but never below one call for each 
 ## What might fix it
 
 Resend to a new leader in steps that double with its replies, as blind copies are, or bound the Aborts that a validator has open at one home. Either also delays the end of claims on slow disks, so it needs the tests of those.
+
+## What did not
+
+2d361650 lets the resolver start an Abort only while a busy home has under twice its credit open, and none while that home is silent. Two seeds of 100 failed without it, one of 200 with its first half, and five of 300 with both. That is no clear gain, so it was not kept.
+In the seed that we traced with the first half, each new leader still got about 500 Aborts in a second, and several hundred Claims and Commits that were resent with them. Only the steps remain to be tried.

@@ -44,7 +44,8 @@ const SPAN_DOUBLED_IN: Duration = Duration::from_millis(400);
 const RATE_MEMORY: Duration = Duration::from_millis(150);
 /// A longer gap between replies is a stall, which says nothing about the rate. A slow disk takes as much in each burst as it is given.
 const LONGEST_GAP: Duration = Duration::from_millis(200);
-/// How much work a line holds. Once payments have waited for a busy leader for this long they are no burst, and it holds only a span.
+/// How much work a line holds. Once payments have waited for most leaders for this long they are no burst, and it holds only a span.
+/// While only a few are behind, a refusal would just move the wait to the client, and lose the order.
 const PATIENCE: Duration = Duration::from_millis(1200);
 /// The usual time of a write rises by at most this much in a tick, so that one stall hardly moves it.
 const LARGEST_RISE: Duration = Duration::from_millis(10);
@@ -158,7 +159,11 @@ impl UsualWrite {
 
     /// A write that takes longer has queued, if its leader is busy.
     fn tolerated(&self) -> Duration {
-        self.longest() + if self.pressed_share < 0.5 { FURTHER_QUEUEING } else { Duration::ZERO }
+        self.longest() + if self.are_most_pressed() { Duration::ZERO } else { FURTHER_QUEUEING }
+    }
+
+    fn are_most_pressed(&self) -> bool {
+        self.pressed_share >= 0.5
     }
 }
 
@@ -241,7 +246,7 @@ impl Credit {
         {
             window.calls = 1.5 * window.calls + 1.0;
         }
-        self.window.as_mut()?.limit(now, open, spare)
+        self.window.as_mut()?.limit(now, open, spare, usual.are_most_pressed())
     }
 
     fn sample(&mut self, now: Duration, usual: &mut UsualWrite) {
@@ -338,7 +343,7 @@ impl Window {
     }
 
     /// A busy leader's limit is left out while it is far from being reached, since a limit makes its shard's payments cost more.
-    fn limit(&mut self, now: Duration, open: usize, spare: usize) -> Option<Limit> {
+    fn limit(&mut self, now: Duration, open: usize, spare: usize, is_general: bool) -> Option<Limit> {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         self.full_for = match self.wanted_at == Some(now) {
             true => (self.full_for + elapsed).min(2 * PATIENCE),
@@ -348,7 +353,7 @@ impl Window {
         let is_pressed = self.cause == Cause::Pressure;
         // With spare calls that grow as the root of the others, a validator that has few gains on one that has many.
         let calls = self.calls + if is_pressed { self.calls.sqrt() + 1.0 } else { spare as f32 };
-        let is_patient = !is_pressed || self.full_for < PATIENCE;
+        let is_patient = !is_pressed || !is_general || self.full_for < PATIENCE;
         let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
         let limit =
             Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false };
