@@ -196,6 +196,6 @@ They ran from 70,000,000 at 27ec310b, and ten failed. One was [a snapshot of two
 | seeds | what failed |
 | --- | --- |
 | 70007169, 70015324, 70036406, 70042391, 70051554 | A claim outlasted 10 s: [a false alarm](../fixed-bugs/checker-misses-a-loss-in-turn.md). |
-| 70036199 | [Clients still waited](../open-bugs/resolver-aborts-queued-attempts.md) 30 s after the faults. |
+| 70036199 | [Clients still waited](../fixed-bugs/resolver-aborts-queued-attempts.md) 30 s after the faults. |
 | 70042868, 70062326 | No move had happened 120 s after the faults, since [no node could join](../fixed-bugs/directory-serves-abandoned-commands.md). |
 | 70047597 | No replica reported a marked entry that the simulator took for lost. |

@@ -40,7 +40,7 @@ We ran 100,000 new seeds, on three builds. Two failed.
 | build | seeds | failed |
 | --- | --- | --- |
 | 6020e4cc | 27,000 from 91000000 | 91013219: a seal went into [old clones of both stores](../limits/clones-of-every-store.md#old-clones-in-the-simulator). |
-| ba020cb0 | 19,000 from 92000000 | 92014315: clients still waited after 30 s. It draws the three settings of [the resolver's livelock](../open-bugs/resolver-aborts-queued-attempts.md), which is all that we checked. |
+| ba020cb0 | 19,000 from 92000000 | 92014315: clients still waited after 30 s. It draws the three settings of [the resolver's livelock](../fixed-bugs/resolver-aborts-queued-attempts.md), which is all that we checked. |
 | eb6eff7e, whose core is the last | 54,000 from 93000000 | None. |
 
 ## Mended scripts

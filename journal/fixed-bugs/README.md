@@ -331,6 +331,7 @@
 - [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
 - [A reverted validator told its replies apart by 20 bits](reply-matched-by-20-bits.md)
 - [After a restore, a copy of a wallet paid a request whose lost payment could still return](request-paid-again-after-a-restore.md)
+- [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
 - [A restart in an outage does not stop two machines that have gone back in time](restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](restart-does-not-end-a-fork.md)

@@ -13,7 +13,6 @@
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
-- [The resolver aborts live attempts whose claims queue for longer than it waits](resolver-aborts-queued-attempts.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)

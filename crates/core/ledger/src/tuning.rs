@@ -15,7 +15,7 @@ pub struct LedgerTuning {
     /// How long a dry run or a first attempt waits for a holder that it cannot outrank. Most holders finish sooner,
     /// and claiming again costs log entries.
     pub grace: Duration,
-    /// The tickets of a claim that has lasted this long are resolved.
+    /// The tickets of a claim that has lasted this long are resolved. While writes queue, a request's deadline is the least.
     pub resolve_after: Duration,
     /// Replaces `resolve_after` while a request waits for the coin, and runs from the last renewal of a holder that has
     /// met a slow log. The holder then has to start again, so this must outlast a deadlock that wait-die ends: `grace`

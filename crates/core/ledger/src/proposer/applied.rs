@@ -105,6 +105,9 @@ impl Proposer {
             }
             (Step::Claim(claim), ShardReply::Claimed { watermark }) => {
                 self.contests.note_holder(claim.coin, sender.waiting.seniority);
+                if now > sender.arrived + self.tuning.resolve_after / 2 {
+                    self.pace.note_long_write(now);
+                }
                 if sender.waiting.is_slowed {
                     let age = self.claim_age(state, &claim.coin, now);
                     self.contests.note_slowed(claim.coin, claim.ticket, age, self.tuning.resolve_after);

@@ -699,7 +699,9 @@ impl Proposer {
     /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
-        let is_due = age >= resolve_after
+        // While writes queue, a claim that blocks nobody is left to its attempt. An Abort would lengthen the queues for the next attempt too.
+        let least = if self.pace.has_queued_lately() { timeouts::REQUEST_DEADLINE } else { Duration::ZERO };
+        let is_due = age >= resolve_after.max(least)
             || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
             || self.contests.favourite_waits(&coin);
         is_due && !self.contests.slowed(&coin).iter().any(|it| it.has_time(age, &self.tuning))

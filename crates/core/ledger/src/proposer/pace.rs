@@ -26,12 +26,15 @@ pub(super) struct LogPace {
     /// Since when writes have been queued and no entry has been applied.
     stalled_since: Option<Now>,
     slow_until: Now,
+    /// When a write last took so long that an attempt with a few such writes would be resolved.
+    queued_at: Option<Now>,
     /// How long a write takes with no queue.
     write_time: Duration,
 }
 
 impl LogPace {
     pub fn tick(&mut self, now: Now, has_writes: bool) {
+        self.queued_at.take_if(|at| now >= *at + LOG_SLOW_FOR);
         let is_slow = has_writes && *self.stalled_since.get_or_insert(now) + LOG_SLOW_AFTER <= now;
         if is_slow {
             self.slow_until = now + LOG_SLOW_FOR;
@@ -49,6 +52,14 @@ impl LogPace {
     /// Whether a claim that is overdue can last for three more writes, and still end in time.
     pub fn has_time_for_three_writes(&self) -> bool {
         self.write_time <= SLOWEST_WRITE_OF_THREE
+    }
+
+    pub fn note_long_write(&mut self, now: Now) {
+        self.queued_at = Some(now);
+    }
+
+    pub fn has_queued_lately(&self) -> bool {
+        self.queued_at.is_some()
     }
 
     pub fn note_applied(&mut self) {
