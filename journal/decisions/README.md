@@ -89,6 +89,7 @@
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)
 - [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)
+- [A zone for the leaders](leader-zone.md)
 - [Leadership transfers that failed on a healthy cluster](leadership-transfers.md)
 - [A node serves tokens under a lease from any one shard](lease-from-any-shard.md)
 - [Ledger time, expiry and timestamps](ledger-time.md)

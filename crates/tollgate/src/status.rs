@@ -267,7 +267,7 @@ fn print_summary(status: &ClusterStatus, raise: Option<RaiseSchedule>) {
     println!("payments {accepted}/s accepted, {rejected}/s rejected, {deferred}/s told to retry{p99}");
     let work = match status.moves_left {
         _ if status.settled => "settled".into(),
-        0 if !status.alarms.is_empty() => "waiting, see the alarms".into(),
+        0 => "not settled yet".into(),
         moves => format!("{moves} moves to go"),
     };
     if let Some(zone) = &status.settings.leader_zone {

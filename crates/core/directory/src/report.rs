@@ -124,7 +124,7 @@ pub struct ReplicaReport {
 pub struct RosterReport {
     pub number: u64,
     pub witnesses: WitnessSet,
-    /// The replica leads, has a chosen mark on these witnesses, and does not wait for them.
+    /// The replica leads, has a chosen mark on these witnesses, and does not wait for them, nor for the archive in their stead.
     pub is_marked: bool,
 }
 

@@ -28,8 +28,8 @@ pub struct ClusterStatus {
     pub moves: Vec<MoveStatus>,
     /// Replicas yet to be copied, those under way included.
     pub moves_left: u32,
-    /// Whether the planner has looked at the present nodes and has nothing left to do, and no shard waits for a leader,
-    /// for its witnesses or for a node to take a replica.
+    /// Whether the planner has looked at the present nodes and has nothing left to do, and every shard serves and has
+    /// all its replicas.
     pub settled: bool,
     pub alarms: Vec<Alarm>,
 }

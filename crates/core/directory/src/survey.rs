@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_topology::{NodeId, Now, Timestamp};
 
 use crate::{
-    ClusterStatus, MoveStatus, NodeLifecycle, NodeState, NodeStatus, ReplicaState, ShardStatus, Traffic,
-    ZoneStatus,
+    ClusterStatus, MoveStatus, NodeLifecycle, NodeState, NodeStatus, ReplicaReport, ReplicaState,
+    ShardStatus, Traffic, ZoneStatus,
     alarms::alarms,
     cluster::{ClusterModel, GroupInfo, ShardHost},
     monitor::ClusterMonitor,
@@ -36,10 +36,19 @@ pub(crate) fn survey(
         balance: balance(cluster),
         moves: cluster.groups.iter().filter_map(|group| move_under_way(cluster, group)).collect(),
         moves_left: planner.moves_left(cluster) as u32,
-        settled: planner.is_settled(cluster) && !alarms.iter().any(|it| it.kind.stops_shards()),
+        settled: planner.is_settled(cluster)
+            && cluster.groups.iter().all(|group| is_whole(cluster, group))
+            && !alarms.iter().any(|it| it.kind.stops_shards()),
         alarms,
         nodes,
     }
+}
+
+/// Whether the group serves, with all its replicas on nodes that are up and may keep them.
+fn is_whole(cluster: &ClusterModel, group: &GroupInfo) -> bool {
+    let stays = |&node: &NodeId| cluster.hosts[node].wanted && !cluster.hosts[node].is_down;
+    let serves = |it: &ReplicaReport| it.is_dependable && it.roster.is_none_or(|roster| roster.is_marked);
+    group.voters().filter(stays).count() >= cluster.hosts.replication && group.report.is_some_and(serves)
 }
 
 #[derive(Clone, Default)]

@@ -152,6 +152,7 @@ impl Reporter {
         let Some(GroupMachine::Shard(shard)) = machine else { return report };
         // Such a shard keeps its leader but refuses everything, and a disk that is away may hold what it has forgotten.
         report.is_dependable &= !shard.has_diverged();
+        report.roster.iter_mut().for_each(|it| it.is_marked &= !shard.is_in_doubt());
         report.coins = shard.state().coin_count();
         report.ledger_time = shard.state().ledger_time();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;

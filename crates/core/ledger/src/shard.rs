@@ -355,6 +355,11 @@ impl<H: History> Shard<H> {
         self.uploader.has_diverged(self.state.spool())
     }
 
+    /// Whether a leader refuses requests until it has compared itself with the archive.
+    pub fn is_in_doubt(&self) -> bool {
+        self.uploader.is_in_doubt()
+    }
+
     /// What a leader that has diverged must tell its followers, or each would serve until its own first upload.
     pub fn divergence(&self) -> Option<Divergence> {
         self.uploader.diverged_at.filter(|_| self.proposer.is_some() && self.has_diverged())

@@ -99,7 +99,7 @@ function showStatus(status) {
 
 function showFigures({ traffic, nodes, witnesses, zones, shards, replication, balance, settled, moves_left }) {
   const share = (items, counts) => `${whole(items.filter(counts).length)} / ${whole(items.length)}`;
-  const work = settled ? "settled" : moves_left ? `${counted(moves_left, "move")} to go` : "waiting";
+  const work = settled ? "settled" : moves_left ? `${counted(moves_left, "move")} to go` : "not settled yet";
   const trios = new Set(witnesses.flatMap(({ trio }) => trio ?? []));
   const figures = [
     ["Accepted a second", whole(traffic.accepted), `and ${counted(traffic.look_ups, "look-up")}`],

@@ -141,10 +141,7 @@ impl Planner {
     }
 
     pub fn is_settled(&self, cluster: &ClusterModel) -> bool {
-        let is_placed = |group: &GroupInfo| {
-            group.voters().filter(|&node| cluster.hosts[node].wanted).count() >= cluster.hosts.replication
-        };
-        self.settled && self.knows_the_nodes(cluster) && cluster.groups.iter().all(is_placed)
+        self.settled && self.knows_the_nodes(cluster)
     }
 
     fn knows_the_nodes(&self, cluster: &ClusterModel) -> bool {

@@ -1,7 +1,7 @@
 //! Nodes that are short of memory or disk, and moves that get nowhere.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tollgate_directory::{AlarmKind, CommandError, DirectoryCommand, Genesis};
+use tollgate_directory::{AlarmKind, CommandError, DirectoryCommand, Genesis, RosterReport};
 use tollgate_topology::NodeId;
 
 use crate::model::{SimulatedCluster, WorkDone, genesis, profile};
@@ -121,9 +121,15 @@ fn a_zone_that_could_not_absorb_a_death_raises_the_alarm_and_then_does_not_settl
 }
 
 #[test]
-fn a_shard_without_a_leader_is_not_settled() {
+fn a_shard_that_waits_or_lacks_a_replica_is_not_settled() {
     let mut model = SimulatedCluster::new(6);
-    [5, 6].into_iter().for_each(|node| model.stop(node));
+    for is_marked in [false, true] {
+        let roster = RosterReport { number: 0, witnesses: Default::default(), is_marked };
+        model.groups.values_mut().next().unwrap().roster = Some(roster);
+        model.run(2);
+        assert_eq!(model.status().settled, is_marked);
+    }
+    model.stop(5);
     model.run(20);
     assert!(!model.status().settled);
 }

@@ -73,3 +73,32 @@ fn a_view_survives_being_saved() {
     assert_eq!(serde_json::from_str::<View>(&serde_json::to_string(&view).unwrap()).unwrap(), view);
     assert_eq!(borsh::from_slice::<View>(&borsh::to_vec(&view).unwrap()).unwrap(), view);
 }
+
+#[test]
+fn the_later_fields_of_format_27_keep_their_bytes_and_leave_those_of_format_26_alone() {
+    use tollgate_directory::{DiskUsage, LaneReport, Settings};
+    fn check<T: borsh::BorshSerialize + borsh::BorshDeserialize + PartialEq + std::fmt::Debug>(
+        [old, new]: [T; 2],
+        flag_at: usize,
+        tail: &[u8],
+    ) {
+        let mut bytes = borsh::to_vec(&old).unwrap();
+        assert_eq!(borsh::from_slice::<T>(&bytes).unwrap(), old);
+        bytes[flag_at] += 2;
+        bytes.extend(tail);
+        assert_eq!(borsh::to_vec(&new).unwrap(), bytes);
+        assert_eq!(borsh::from_slice::<T>(&bytes).unwrap(), new);
+        bytes[flag_at] += 2;
+        assert!(borsh::from_slice::<T>(&bytes).is_err());
+    }
+    let preferring = Settings { leader_zone: Some("a".into()), ..Settings::default() };
+    check([Settings::default(), preferring], 0, b"\x01\0\0\0a");
+    let disk = DiskUsage {
+        free_bytes: 1,
+        reserve_bytes: 2,
+        bytes_per_checkpoint_byte: 3,
+        other_bytes_per_replica: 4,
+    };
+    let tail = [&1u64.to_le_bytes()[..], &2u64.to_le_bytes(), &[3], &4u64.to_le_bytes()].concat();
+    check([LaneReport::default(), LaneReport { disk: Some(disk), ..LaneReport::default() }], 212, &tail);
+}
