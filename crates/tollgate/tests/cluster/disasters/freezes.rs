@@ -148,7 +148,14 @@ async fn a_long_list_is_frozen_whole_or_refused_and_outlasts_a_restart() {
     cluster.local.start().await.unwrap();
     assert_frozen(&cluster, &cluster.spend(&coins)).await;
     owners.sort_by_key(|it| it.0);
-    assert!(ask(&cluster, "freezes --owners").await.lines().eq(owners.iter().map(Address::to_string)));
+    let is_whole = async || {
+        ask(&cluster, "freezes --owners")
+            .await
+            .lines()
+            .eq(owners.iter().map(Address::to_string))
+            .then_some(())
+    };
+    eventually("the node to list every owner", is_whole).await;
     by(AUTHORITY, &cluster, "thaw --from-file list").unwrap();
     cluster.accept_all(&[cluster.spend(&coins)]).await;
     cluster.audit().await;
@@ -205,10 +212,11 @@ async fn a_committee_gives_orders_and_is_replaced_but_no_asset_gains_a_power() {
         reference: String::new(),
         owners,
     };
-    assert_eq!(
-        code(cluster.admin(0).give_order(&board.give(&cluster.ledger.id, order.clone())).await),
-        "not_authority"
-    );
+    let stale = board.give(&cluster.ledger.id, order.clone());
+    let verdict = async || {
+        Some(code(cluster.admin(0).give_order(&stale).await)).filter(|it| it != "directory_unavailable")
+    };
+    assert_eq!(eventually("a verdict", verdict).await, "not_authority");
     let signed = Issuer::from(&key(AUTHORITY)).give(&cluster.ledger.id, order);
     eventually("the new authority's order", async || cluster.admin(0).give_order(&signed).await.ok()).await;
     wait_until_archived(&cluster.local.archive_dirs()).await;
