@@ -2,7 +2,7 @@
 
 - **Decision:** every shard logs every order, and a payment's home judges its inputs' owners as it applies the Commit. What an order forbids holds at once, and what it allows waits until the archive has it. A node's shards share one copy of the set.
 - **Status:** stands.
-- **Key figure:** a million frozen owners take 42 MB of a node's memory, however many shards it has.
+- **Key figure:** a million owners are frozen in 58 to 94 s, and then cost `retail` 1.1% more CPU. The set takes 42 MB of a node's memory, however many shards it has.
 - **What lost:** judging at the input's shard or at the API, orders as rotations, one pass over the shards, and a final rejection.
 
 ## The problem
@@ -55,3 +55,21 @@ An order has a span instead, from the lowest watermark to the highest. The audit
   Its planted bugs are `split-forgets-freezes`, `checkpoint-forgets-freezes`, `freeze-first-input` and `seize-unfrozen`.
 - The scenario `freeze` freezes a paying thief amid splits, a cut, the death of every node, a store's outage and an old disk. It seizes, thaws and restores.
 - `disasters::freezes` covers the commands, a drill, going back in time, and lost files.
+
+## What it costs
+
+Three nodes and three witnesses shared a crowded machine of 32 cores, under `retail`. Another asset was frozen, so every input was looked for and none was found. Each row is one run, and the times are the commands'.
+
+| shards, payments a second | one owner, five times | a million owners | share of the nodes' CPU with no order | with a million frozen |
+| --- | --- | --- | --- | --- |
+| 48, 10,000 | 1.9 to 3.0 s | 94 s | at most 0.11% | 1.2% |
+| 6, 40,000 | 1.3 to 3.0 s | 64 s | at most 0.04% | 2.5% |
+| the same, with prefetching | 1.9 to 3.0 s | 58 s | at most 0.04% | 1.1% |
+
+- The shares are of `perf` samples over 10 s. With no order, it is the whole check of a payment's terms. The last includes the 0.5% by which all prefetching grew.
+- **A wrong guess:** that a Bloom filter was enough. It cost up to three cache misses in a row, for each input at each replica. The buckets now lie in one array, and a batch's words of the filter are fetched together. The two changes were measured only together.
+- Most of an order's time is spent waiting for views, which lanes fetch once a second. Passing each step on directly might make a million several times quicker, and was not tried.
+- A node's resident memory grew by 90 to 210 MB over the million, which includes a minute or more of payments. With 48 shards it grew by 140 to 160 MB, where a copy for each would take 2 GB.
+- The disk is not shared: that node's folder grew from 0.2 GB to 2.4 GB. Keeping the set in pages that a node's checkpoints share would mend that.
+- No answer was wrong. The machine was too crowded to show what a long list does to latency, and no run had more than six nodes.
+- In the scenario `freeze`, an order took 2.7 s, and up to 9.2 s with a fault of 3 s in its course.

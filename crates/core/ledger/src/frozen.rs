@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, Weak};
 
 use sha2::{Digest, Sha256};
+use tollgate_coins::Fetches;
 use tollgate_payment::{Asset, FreezeAction, FreezeOrder, PublicKey};
 
 /// An owner is frozen in one asset.
@@ -59,27 +60,28 @@ pub(crate) fn share_order(order: &FreezeOrder) -> SharedOrder {
 }
 
 /// It is divided by the owners' first byte, so that a small order copies little.
-type FrozenSet = Named<[Arc<Bucket>; 256]>;
+type FrozenSet = Named<[Bucket; 256]>;
 
+#[derive(Clone)]
 struct Bucket {
     /// In ascending order.
-    accounts: Box<[Account]>,
+    accounts: Arc<[Account]>,
     /// A Bloom filter with all of an owner's bits in one word. It spares most payments a search of cold memory.
-    filter: Box<[u64]>,
+    filter: Arc<[u64]>,
 }
 
 impl Bucket {
-    fn new(accounts: Vec<Account>) -> Arc<Self> {
+    fn new(accounts: Vec<Account>) -> Self {
         let mut filter = vec![0; accounts.len().div_ceil(ACCOUNTS_PER_WORD)];
         for (owner, _) in &accounts {
             let (word, bits) = place_in_filter(&owner.0, filter.len());
             filter[word] |= bits;
         }
-        Arc::new(Self { accounts: accounts.into(), filter: filter.into() })
+        Self { accounts: accounts.into(), filter: filter.into() }
     }
 
     /// The owners ascend.
-    fn after(&self, owners: &[PublicKey], asset: Asset, action: FreezeAction) -> Arc<Self> {
+    fn after(&self, owners: &[PublicKey], asset: Asset, action: FreezeAction) -> Self {
         let (mut accounts, mut rest) =
             (Vec::with_capacity(self.accounts.len() + owners.len()), &self.accounts[..]);
         for account in owners.iter().map(|&owner| (owner, asset)) {
@@ -147,10 +149,17 @@ impl FrozenOwners {
 
     #[inline]
     pub(crate) fn contains(&self, owner: &[u8; 32], asset: Asset) -> bool {
-        let Bucket { accounts, filter } = &*self.0.value[usize::from(owner[0])];
+        let Bucket { accounts, filter } = &self.0.value[usize::from(owner[0])];
         let (word, bits) = place_in_filter(owner, filter.len());
         filter.get(word).is_some_and(|it| it & bits == bits)
             && accounts.binary_search(&(PublicKey(*owner), asset)).is_ok()
+    }
+
+    /// Gathers what [`Self::contains`] will nearly always decide by.
+    #[inline]
+    pub(crate) fn prefetch(&self, owner: &[u8; 32], fetches: &mut Fetches) {
+        let filter = &self.0.value[usize::from(owner[0])].filter;
+        filter.get(place_in_filter(owner, filter.len()).0).into_iter().for_each(|word| fetches.add(word));
     }
 
     pub(crate) fn count(&self) -> u32 {
@@ -159,7 +168,7 @@ impl FrozenOwners {
 
     /// In ascending order.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Account> {
-        self.0.value.iter().flat_map(|it| &it.accounts)
+        self.0.value.iter().flat_map(|it| &it.accounts[..])
     }
 }
 

@@ -153,6 +153,7 @@ impl Proposer {
                         );
                     }
                     self.accepting.prefetch(commit.payment.id_in_place(), fetches);
+                    state.prefetch_payers(&commit.payment, fetches);
                 }
                 _ => {}
             }

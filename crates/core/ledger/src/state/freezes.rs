@@ -8,6 +8,7 @@
 //! 2. A payment that this forbids gets a retry, and never a rejection, since a later order may allow it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_coins::Fetches;
 use tollgate_payment::{Asset, FreezeAction, FreezeOrder, Payment, PaymentKind, PublicKey, RetryReason};
 use tollgate_probe::{Bug, planted};
 
@@ -89,6 +90,11 @@ impl Freezes {
         }
         let mut spent = spent.take(if planted(Bug::FreezeFirstInput) { 1 } else { usize::MAX });
         if spent.any(|(owner, asset)| self.stops(owner, asset)) { Err(RetryReason::Frozen) } else { Ok(()) }
+    }
+
+    #[inline(never)]
+    pub fn prefetch(&self, payment: &Payment<&[u8]>, fetches: &mut Fetches) {
+        payment.inputs_in_place().for_each(|it| self.frozen.prefetch(it.spent().owner(), fetches));
     }
 
     #[inline]

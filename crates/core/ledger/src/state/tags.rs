@@ -2,11 +2,12 @@
 
 use smallvec::SmallVec;
 use tollgate_coins::{CoinTag, Fetches, Tagger};
-use tollgate_payment::Input;
+use tollgate_payment::{Input, Payment};
 
 use super::ShardState;
 use crate::Write;
 use crate::entry::Batch;
+use crate::step::Step;
 
 impl<H> ShardState<H> {
     /// Readies the batch to be applied.
@@ -14,6 +15,20 @@ impl<H> ShardState<H> {
         batch.make_tags(&self.tag_key, self.range);
         self.claims.prefetch_all(batch.settled());
         self.warm(batch.sought(), batch.created());
+        if self.freezes.is_some() {
+            let fetches = &mut Fetches::default();
+            batch.for_each(|step| {
+                if let Step::Commit(commit) = step {
+                    self.prefetch_payers(&commit.payment, fetches);
+                }
+            });
+        }
+    }
+
+    /// Readies the search for a payment's owners among the frozen.
+    #[inline]
+    pub(crate) fn prefetch_payers(&self, payment: &Payment<&[u8]>, fetches: &mut Fetches) {
+        self.freezes.iter().for_each(|it| it.prefetch(payment, fetches));
     }
 
     /// Readies inputs to be judged, and replaces `tags` with theirs.
