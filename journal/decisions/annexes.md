@@ -47,6 +47,7 @@ The random search of `witnessed` also runs from a state with an annex.
 - We first fed no annex unless the leader's log held a committed entry, since a new shard's first commit must prove that a majority has its state. But a replica that has just borrowed takes a checkpoint, and its log is then empty.
   On real processes one or two shards of twelve stopped for that. The rule only matters to a replica that has no state, so that one now decides.
 - We first fed any voter whose acknowledgements were far behind, and repeated every 300 ms. A new leader has no acknowledgements, so on the simulator's narrow links it sent everything several times. Claims then outlasted 10 s in about 120 seeds of 200.
+- We landed it before we had looked for every rule that takes a majority of logs for all that is committed. Two did: the removal of a node, and salvage without witnesses. No test showed either.
 - We meant a fenced replica to go on judging candidates by the mark alone. With reverted witnesses, that mark may lie before the annex.
 
 ## In detail
@@ -58,4 +59,5 @@ The random search of `witnessed` also runs from a state with an annex.
 - **Borrowing.** A replica without a leader asks its partners four times a second, and one with an annex offers it. The borrower takes the entries and their commit index as it would a late append.
   They replace entries of its own if the annex ends in a later term, or if a fresh reading of the witnesses shows that the log would then be clear.
 - **Votes** ignore an annex that the fence's mark contradicts.
+- **Giving up a disk.** A replica with an annex does not count as a partner that makes up for another. In a restore without witnesses its disk casts no vote for that shard, since the furthest log may lack the annex.
 - **On disk** it is the log of the group's ID with bit 56 set. Damage to it is like an old disk. The limit is that on a restart's replay.

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_archive::{LogEnd, Tail};
-use tollgate_topology::{GroupId, Membership, NodeId, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, ReplicaId};
 
 /// Says in whose name a disk votes in each shard.
 pub(crate) struct Voter {
@@ -22,6 +22,13 @@ pub(crate) struct Voter {
 impl Voter {
     pub fn new(node: NodeId, stored: BTreeSet<GroupId>) -> Self {
         Self { node, stored, has_abstained: false }
+    }
+
+    /// Whether it has stored entries of some shard in this range ahead of its log. It then must not vote there, since the
+    /// furthest log may lack those.
+    pub fn has_annex_in(&self, range: IdRange) -> bool {
+        let owners = self.stored.iter().filter(|it| it.is_annex()).map(|it| it.without_annex());
+        owners.filter(|&it| it != GroupId::DIRECTORY).any(|it| range.contains_prefix(it.first()))
     }
 
     /// Ask about a source shard first. A split that the node never applied makes a replica with no entry, which votes as such.
@@ -76,7 +83,7 @@ impl Election {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_topology::{IdRange, LogHash, Position};
+    use tollgate_topology::{LogHash, Position};
 
     use super::*;
 
@@ -130,6 +137,14 @@ mod tests {
         assert_eq!(vote(&[source], Some(replica)), Some(replica));
         assert_eq!(vote(&[source, new], Some(replica)), None, "it has lost its entries of the new shard");
         assert_eq!(vote(&[source], None), None, "the split may be another history's");
+    }
+
+    #[test]
+    fn an_annex_bars_the_votes_of_its_shard_and_of_a_source_that_has_not_split() {
+        let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
+        let stored = [GroupId::shard(0, 0), GroupId::shard(1 << 31, 0).annex(), GroupId::DIRECTORY.annex()];
+        let voter = Voter::new(NodeId(1), stored.into());
+        assert_eq!([lower, upper, IdRange::ALL].map(|it| voter.has_annex_in(it)), [false, true, true]);
     }
 
     #[test]

@@ -154,8 +154,8 @@ fn read_shards(
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
     let mut stored = disk.stored()?;
-    stored.retain(|it| !it.group.is_annex());
     let mut voter = Voter::new(node, stored.iter().map(|it| it.group).collect());
+    stored.retain(|it| !it.group.is_annex());
     let damaged = stored.iter().filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
     let damaged = damaged.map(|it| it.group).collect();
     let new_shard = |range| Shard::new(range, genesis.tag_key, disk.clone(), LedgerTuning::default());
@@ -169,14 +169,9 @@ fn read_shards(
     while let Some(shard) = salvage.next_shard()? {
         let tails = read_spool(genesis, &shard, storage)?;
         let SalvagedShard { group, replica, range, last: (last, hash), memberships, .. } = shard;
-        let end = voter.replica(group, replica, &memberships[0]).map(|replica| LogEnd {
-            replica,
-            range,
-            last,
-            hash,
-            memberships,
-            tails: Vec::new(),
-        });
+        let replica = voter.replica(group, replica, &memberships[0]).filter(|_| !voter.has_annex_in(range));
+        let end =
+            replica.map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
         shards.push(Salvaged { group, tails, end });
         progress.inc(1);
     }

@@ -34,7 +34,7 @@ pub struct ReplicaStatus {
     /// For a leader, the entries that its slowest voter lacks. For a follower, those that it knows of and has not
     /// applied.
     pub lag: u64,
-    /// It has applied all that some leader had at a time since this process started, and has not forked.
+    /// It has applied all that some leader had at a time since this process started, has not forked, and has no annex.
     pub has_caught_up: bool,
     /// It has stopped, because it has another history than its group.
     pub has_forked: bool,
@@ -95,7 +95,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             applied_term: self.state().map_or(0, |state| state.applied.term),
             applied_hash: self.state().map(|state| state.hash).unwrap_or_default(),
             lag,
-            has_caught_up: self.has_caught_up(),
+            has_caught_up: self.has_caught_up() && self.annex.is_none(),
             has_forked: self.has_forked(),
             is_hung: self.disk_watch.is_hung(now, log.synced()),
             witnessing: self.state().map(|state| self.witnessing.status((witnesses, now), &self.raft, state)),

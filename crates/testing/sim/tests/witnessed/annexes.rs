@@ -67,6 +67,7 @@ fn annexed(word: &str) -> Cluster {
 fn a_shard_commits_and_answers_reads_while_its_majority_waits_for_a_snapshot() {
     let mut cluster = annexed("x");
     (0..200).for_each(|word| assert!(cluster.commits_within(0.1, SHARD, &word.to_string())));
+    assert!(!cluster.status('c', SHARD).unwrap().is_dependable(), "b's disk could be given up");
     cluster.read('a', SHARD);
     cluster.run(0.2);
     assert!(cluster.at('a').host.machine(SHARD).unwrap().open_read.is_none());
