@@ -30,11 +30,10 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | On the full ledger, spools that drain at full speed lower goodput, and the stores get over a thousand reads a second. | [entry](decisions/where-the-time-goes.md#the-other-runs-on-the-full-ledger) |
-| `team-leaders` breaks the 10 s when its nine nodes share one or two cores. `zone-at-peak` has no figures near the peak, where six runs did not end within 170 s. | [entry](decisions/one-leader-for-a-team.md) |
+| `team-leaders` fails when its nine nodes share one core at 3,000 payments a second. `zone-at-peak` has too few teams for a grid. | [entry](decisions/losing-a-zone-of-teams.md) |
 | The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
-| A node that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
+| Where nodes share the leading, one that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
 | `statement.csv` and some of the wallet's refusals do not name their asset. | [entry](fixed-bugs/lists-that-forgot-their-asset.md) |
-| On a crowded machine, many shards were handed over at once and had no leader for 5 s or more. Claims then lasted 12.7 s, in one run of `reshard-faults` of two. | [entry](decisions/ci-time.md#reshard-faults-among-sixteen-scenarios) |
 | A node with a hung disk passes both probes for 30 s. | [entry](decisions/disk-stalls.md) |
 | Tills that share a wallet take about one invoice a second between them, so with a dozen, some must repeat the command. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |
 | While the archive is down, a wallet neither receives nor refunds a payment that is archived. | [entry](fixed-bugs/wallet-stopped-by-an-outage.md) |

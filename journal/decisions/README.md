@@ -99,6 +99,7 @@
 - [The load generator](load-generator.md)
 - [Bytes in the log](log-entries.md)
 - [Webhooks' settings are a log of immutable records](log-of-webhooks.md)
+- [Routes heal beside the election, and a handover must be short](losing-a-zone-of-teams.md)
 - [Many small machines: packets, hops and the slowest percent](many-small-machines.md)
 - [One bound on the memory of all clients](many-tokens.md)
 - [What a validator and its messages cost](message-costs.md)

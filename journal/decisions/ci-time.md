@@ -113,5 +113,5 @@ We guess that waits for a processor hide the link's slowness, and have neither t
 It passed at 35d986b3 and failed at 549b0e4e, which has the same server. All 702 violations were claims that passed 10 s, the longest at 12.7, just after a cut had healed.
 Sixteen scenarios and the SDKs' tests shared the machine, and p99 was about 300 ms before the first fault, at 500 payments a second. A node lost its quorum of witnesses. Three others handed over their shards for slowness, and some shards then had no leader for 5 to 6 s.
 
-**This is not fixed.** Starvation is likely, but we did not measure it. Find out why those handovers took so long, and whether [haste](haste.md) or the newer scenarios add to the load.
+[The rules for handovers have since been changed](losing-a-zone-of-teams.md#handovers-on-starved-machines), after runs on one core showed the same. We have not measured whether [haste](haste.md) or the newer scenarios add to the load.
 Giving each scenario four places in the queue, and not two, would probably avoid it. A second reader (a model) judged that this eases the test and could hide a fault of the handovers, so we did not.

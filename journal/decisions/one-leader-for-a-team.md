@@ -68,7 +68,7 @@ We had suspected the gathering after an election. In the logs that we read, most
 
 ## A leader or a zone that is lost
 
-A busy team's followers stand after 300 ms, and not 450. The scenario `zone-at-peak` kills a leader, freezes another, and silences a zone of 18 nodes.
+A busy team's followers then stood after 300 ms, and not 450. [Later changes](losing-a-zone-of-teams.md) have figures near the peak. The scenario `zone-at-peak` kills a leader, freezes another, and silences a zone of 18 nodes.
 These are the slowest payments, in seconds, of single runs at 3,600 a second, on a crowded machine and a hardly optimized build. Even its calm seconds had a p99 over 100 ms.
 
 | | killed | frozen | the zone | its return |
@@ -79,7 +79,7 @@ These are the slowest payments, in seconds, of single runs at 3,600 a second, on
 
 Two runs of its light form, on a machine that was starved still more, had no violation but took up to 4.7 s.
 
-**It has no figures near the peak.** Six runs at 90,000 a second on a quiet machine (de621e41) were each stopped after 170 s, with no violation printed. We suspect the closing checks of several million payments, but kept no logs.
+**It had no figures near the peak.** Six runs at 90,000 a second on a quiet machine (de621e41) were each stopped after 170 s, with no violation printed. We suspect the closing checks of several million payments, but kept no logs.
 An earlier one at 12,000, without credit, was overloaded from its start and failed.
 
 ## The attack `slow-leader`
@@ -89,9 +89,8 @@ It failed 42 of 200 seeds because its limit was older than the witnesses. A succ
 
 ## Next steps
 
-1. Run `zone-at-peak` to its end near the peak, and time a tenth of the machines at half speed.
+1. Time a tenth of the machines at half speed.
 2. Judge a leader by something that its role does not cause, such as stolen time.
-3. Make no handover for slowness while one would take seconds.
 
 ## Not built: shards leaving a team that is slow throughout
 
@@ -107,7 +106,7 @@ A founding node with that shape names the team's leader as the first candidate o
 
 - If the anchor is being handed over from this node, the other shards go to the same successor in the same tick.
 - Otherwise a shard follows after 100 ms, or after 2 s if the anchor's node is clearly the slower, since that one is about to hand over.
-- The successor must be answering, caught up, and no slower than 150 ms. Until then the shard is judged by itself, as in any other cluster.
+- The successor must be [able to serve soon](losing-a-zone-of-teams.md#in-detail), and no slower than 150 ms. Until then the shard is judged by itself, as in any other cluster.
 - If a shard stays or comes back, it tries again after 5 s, and then twice as late each time, up to 80 s. So another voter still gets its turn at a move whose new node the team's leader cannot reach.
 
 **Slowness.** Only the anchor judges it. It picks the quickest follower, and waits 4 s if it is twice as slow, 1 s if three times, and at least 100 ms.

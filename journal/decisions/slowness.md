@@ -124,7 +124,7 @@ slowness is over 1.5 times the other's, plus 1.5 ms. So nothing moves when all a
 | --- | --- | --- |
 | clients | in each batch of answers | They count it in when they choose an endpoint. |
 | senders | in each packet between nodes | They take the second of the two relays if the first is clearly slower. |
-| leaders | in each message between replicas | A leader whose present figure, without the fading, has been clearly above a follower's for half a second hands over to it (a gain under 50 ms must last 16 s if it is twice as slow, and 1 s if five times), unless that follower is itself slower than 150 ms. |
+| leaders | in each message between replicas | A leader whose present figure, without the fading, has been clearly above a follower's for half a second hands over to it (16 s if it is twice as slow, and 1 s if five times), unless that follower is itself slower than 150 ms or [could not soon serve](losing-a-zone-of-teams.md#in-detail). |
 
 Two rules bound the handovers (`multiraft/src/replica/slow_leader.rs`), which `tollgate_slow_handovers_total` counts.
 
