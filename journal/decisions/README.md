@@ -172,6 +172,7 @@
 - [One starved survivor, and a backlog that doubled everybody's packets](starved-survivors.md)
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
+- [The archive of a large cluster](stores-at-scale.md)
 - [After its witnesses restart, a shard compares itself with the streams](stream-as-second-line.md)
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)

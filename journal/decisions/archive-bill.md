@@ -1,7 +1,7 @@
 # What the archive's routine requests cost
 
 - **Decision:** The endless checks go a hundred times slower in buckets, and a file's label stands in for its receipt.
-- **Status:** In use.
+- **Status:** In use. [Later changes](stores-at-scale.md) took the bill to $21.5, and moved the scrub to the exporter.
 - **Key figure:** A node that leads four shards costs $23.7 a month in requests, at S3's list prices.
 - **What lost:** Rarer probes, and naming the writer inside the file. Neither was built.
 
@@ -48,5 +48,5 @@ These are single runs of `bench --nodes 6 --coins 3000000 --rate 150000 --second
 | --- | --- | --- |
 | Pages of listings that it compares | 5 a second | 2 a minute |
 | Files that its walk checks | 5 a second | 3 a minute |
-| The least that it reads back from each store | 1.25 MiB a second | 4 KiB a second |
+| What its walk reads whole from each store | 256 KiB a second | 2 KiB a second |
 | Requests at S3's list prices, up to 8,000 payments a second | | $24 a month for two buckets |

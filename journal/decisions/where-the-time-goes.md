@@ -62,7 +62,7 @@ The first load machine had imported its part after 328 s, and the last after 369
 | **`gateways`, with a zone killed after five seconds** | **about 250,000 after the kill** | 20,054 | unanswered |
 
 - **Draining spools lowers goodput,** which it must not. Frozen stores changed nothing that we could see.
-- The stores never caught up. With no load, each of their machines used over a core on small requests. Under load the nodes made 1,340 requests a second, of which 1,120 were reads. We have not found who reads.
+- The stores never caught up. With no load, each of their machines used over a core on small requests. Under load the nodes made 1,340 requests a second, of which 1,120 were reads. [We found the readers later](stores-at-scale.md).
   Nodes also logged copies of sealed files to a store that "had no sound copy", and the horizon stood still for minutes.
 - With a zone down, leaders had 1.57 busy cores and followers 1.43. Leaders took clients, and handshakes took 0.04 of a core on every node. Our control with 200 million coins was cut off by its own time limit.
 - `status` printed a line for each of the 819 shards that lacked a replica.

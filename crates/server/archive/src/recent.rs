@@ -3,7 +3,9 @@
 //! It goes by listings and not by the hash chain, so neither a gap nor a split that is not archived hides what lies beyond. A
 //! listed file must be read soundly from some store, since a store that throttles its readers looks as if it were damaged.
 
-use futures::future::{TryFutureExt, join_all, try_join_all};
+use std::cmp::Reverse;
+
+use futures::future::{TryFutureExt, join_all, ready, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 use tollgate_archive_rules::{Accepted, Record, names};
@@ -17,8 +19,10 @@ const HEADS_AT_ONCE: usize = 48;
 /// So many segments are read at once, or fewer if their files are larger than this together.
 const SEGMENTS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: u64 = 8 << 20;
-/// How many of a stream's segments are dated together, before it is as many as may be.
-const FIRST_STRIDES: [usize; 2] = [2, 8];
+/// How many of a stream's segments are dated together, before it is as many as may be. Usually the newest is too early.
+const FIRST_STRIDES: [usize; 2] = [1, 8];
+/// All leaders read at once, and may overload the store. One failed call should not have a node begin again with every stream.
+const RETRIES: usize = 2;
 
 struct ListedSegment {
     start: u64,
@@ -43,7 +47,8 @@ pub struct Recent<'a> {
 impl<'a> Recent<'a> {
     /// Whether the shard's stream has a record at `position`, or any later one.
     pub async fn stream_passes(self, shard: u32, position: u64) -> Result<bool> {
-        let Some(ListedSegment { start, name, .. }) = self.newest_first(shard).try_next().await? else {
+        let mut newest = self.newest_first(shard).try_filter_map(|it| ready(Ok(it.into_iter().next())));
+        let Some(ListedSegment { start, name, .. }) = newest.try_next().await? else {
             return Ok(false);
         };
         Ok(start >= position
@@ -67,8 +72,17 @@ impl<'a> Recent<'a> {
     async fn search(self, time: u64, ranges: &[IdRange]) -> Result<Vec<ListedSegment>> {
         let (streams, heads) = (names::streams(self.archive.epoch().number), Semaphore::new(HEADS_AT_ONCE));
         let shards = self.archive.store.numbered_folders(&streams, 16).await?;
-        let searches =
-            Vec::from_iter(shards.into_iter().map(|it| self.search_stream(it, time, ranges, &heads)));
+        let heads = &heads;
+        let search = |shard| async move {
+            for _ in 0..RETRIES {
+                match self.search_stream(shard, time, ranges, heads).await {
+                    Err(error) if error.is_transient() => {}
+                    outcome => return outcome,
+                }
+            }
+            self.search_stream(shard, time, ranges, heads).await
+        };
+        let searches = Vec::from_iter(shards.into_iter().map(search));
         stream::iter(searches).buffer_unordered(STREAMS_AT_ONCE).try_concat().await
     }
 
@@ -79,31 +93,31 @@ impl<'a> Recent<'a> {
         ranges: &[IdRange],
         heads: &Semaphore,
     ) -> Result<Vec<ListedSegment>> {
-        let (mut listed, mut strides, mut wanted) =
+        let (mut folders, mut strides, mut wanted) =
             (self.newest_first(shard), FIRST_STRIDES.into_iter(), Vec::new());
         let judge = |segment: ListedSegment| async move {
             let _permit = heads.acquire().await;
             (self.soundly(|it| relevance(it, &segment.name, time, ranges)).await, segment)
         };
-        loop {
-            let stride = strides.next().unwrap_or(HEADS_AT_ONCE);
-            let segments: Vec<_> = listed.by_ref().take(stride).try_collect().await?;
-            let is_last = segments.len() < stride;
-            for (relevance, segment) in join_all(segments.into_iter().map(judge)).await {
-                match relevance? {
-                    Some(Relevance::TooEarly) => return Ok(wanted),
-                    Some(Relevance::Elsewhere) => {}
-                    Some(Relevance::Wanted) | None => wanted.push(segment),
+        // A listing is a bucket's dearest call, so no folder is listed until the later ones are known to be too late.
+        while let Some(folder) = folders.try_next().await? {
+            let mut left = folder.into_iter();
+            while left.len() > 0 {
+                let segments = left.by_ref().take(strides.next().unwrap_or(HEADS_AT_ONCE));
+                for (relevance, segment) in join_all(segments.map(judge)).await {
+                    match relevance? {
+                        Some(Relevance::TooEarly) => return Ok(wanted),
+                        Some(Relevance::Elsewhere) => {}
+                        Some(Relevance::Wanted) | None => wanted.push(segment),
+                    }
                 }
             }
-            if is_last {
-                return Ok(wanted);
-            }
         }
+        Ok(wanted)
     }
 
-    /// A folder is listed only when its turn comes.
-    fn newest_first(self, shard: u32) -> BoxStream<'a, Result<ListedSegment>> {
+    /// Each folder's segments. A folder is listed only when its turn comes.
+    fn newest_first(self, shard: u32) -> BoxStream<'a, Result<Vec<ListedSegment>>> {
         let folders = async move {
             let stream = names::stream(self.archive.epoch().number, shard);
             let mut folders = self.archive.store.folders(&stream).await?;
@@ -120,10 +134,10 @@ impl<'a> Recent<'a> {
                 }))
             };
             self.archive.store.visit(&folder, note).await?;
-            segments.sort_unstable_by_key(|it| it.start);
-            Result::<_>::Ok(stream::iter(segments.into_iter().rev().map(Ok)))
+            segments.sort_unstable_by_key(|it| Reverse(it.start));
+            Ok(segments)
         };
-        folders.try_flatten_stream().and_then(list).try_flatten().boxed()
+        folders.try_flatten_stream().and_then(list).boxed()
     }
 
     async fn soundly<T, F>(self, read: impl Fn(&'a Archive) -> F) -> Result<Option<T>>

@@ -4,14 +4,19 @@
 //! the shards that asked before it began.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 use tollgate_archive::{Accepted, Archive, Error, Mirror, Recent, compute};
 use tollgate_payment::{Payment, PaymentId, SignedPayment};
 use tollgate_topology::{GroupId, IdRange};
 
 use crate::archiver::Archiver;
+
+/// A node's shards are elected at nearly the same moment. A reading of a bucket waits for them, or most would need a second.
+const GATHER_FOR: Duration = Duration::from_millis(700);
 
 type Finding = Result<Option<PaymentId>, Arc<Error>>;
 
@@ -40,6 +45,10 @@ pub(crate) fn find_forgotten(
     archiver.scans[store].waiting.lock().push((question, reply));
     archiver.spawn(async move {
         let _turn = scanner.scans[store].turn.lock().await;
+        let is_bucket = scanner.archive.locations.get(store).is_some_and(|it| !it.is_directory());
+        if is_bucket && !scanner.scans[store].waiting.lock().is_empty() {
+            sleep(GATHER_FOR).await;
+        }
         let mut open = std::mem::take(&mut *scanner.scans[store].waiting.lock());
         let outcome = scan(&scanner, store, &mut open).await.map_err(Arc::new);
         open.into_iter().for_each(|(_, reply)| _ = reply.send(outcome.clone().map(|()| None)));

@@ -110,6 +110,13 @@ fn init_refuses_one_store_under_two_names() {
 #[tokio::test]
 async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
     let mut cluster = cluster_that_knows_its_stores().await;
+    // A stream that began only in the copies would rightly bar the move back.
+    for (shard, store) in
+        cluster.shards().await.iter().flat_map(|it| cluster.local.archive_dirs().map(|store| (it, store)))
+    {
+        let origin = store.join(names::origin(0, shard.range.first));
+        eventually("every stream's origin", async || origin.exists().then_some(())).await;
+    }
     let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
     let shard = cluster.shards().await.remove(0);
     cluster.coin_on(&shard, &new_key()).await;

@@ -29,6 +29,33 @@ async fn shards_that_read_one_directory_together_do_not_wait_for_each_others_cal
     }
 }
 
+#[tokio::test]
+async fn a_stream_with_nothing_later_costs_two_listings() {
+    let (store, shards) = (crate::memory::in_memory(), 32);
+    let ranges =
+        Vec::from_iter((0..shards).map(|it| IdRange { first: it << 27, last: it << 27 | ((1 << 27) - 1) }));
+    Archive::create(&store, ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD }, &ranges)
+        .await
+        .unwrap();
+    let archive = Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+    for root in archive.roots() {
+        // The second segment lies in a folder of its own.
+        let end = upload(&archive, root, &payments(root.shard(), 1..=8192), 0).await;
+        upload(&archive, end, &payments(root.shard(), 8193..=8193), 0).await;
+    }
+    let before = store.traffic();
+    let later = Recent { archive: &archive, others: &[] }.payments_after(8193, &[IdRange::ALL]);
+    assert_eq!(later.try_concat().await.unwrap(), []);
+    let (listings, reads) =
+        (store.traffic().listings - before.listings, store.traffic().reads - before.reads);
+    assert!(listings <= 1 + 2 * u64::from(shards), "{listings}");
+    // These made-up payments have no summary in their segment's head, which takes a second read.
+    assert!(reads <= 2 * u64::from(shards), "{reads}");
+    tollgate_known_bug::known_bug("cold-start-lists-every-stream", "listings for each stream", || {
+        assert!(listings < u64::from(shards), "listings for each stream")
+    });
+}
+
 const LATE: [IdRange; 1] = [IdRange { first: HALF, last: u32::MAX }];
 
 /// The lower half of the IDs has a segment for each of the `parents`, whose one payment spends a coin with that prefix.
