@@ -170,7 +170,7 @@ pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: Remov
   max_lifetime_s     how far ahead a payment's expiry may lie
   horizon_grace_s    how long after its expiry a payment is answered for without the archive
   grace_s            how long a node may be silent before its replicas are rebuilt elsewhere
-  leader_zone        the zone whose nodes lead whenever they can, for zones that lie far apart; \"\" for none
+  leader_zone        the zone whose nodes lead whenever they can, to save bytes between zones; \"\" for none
   moves_per_node     how many replicas a node may send, and receive, at once
   replicas_per_node  how finely to divide the work, if not by the size of the cluster")]
 pub struct ConfigureArgs {

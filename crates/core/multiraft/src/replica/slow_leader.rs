@@ -43,8 +43,10 @@ use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LE
 use crate::timeouts::{HAND_OVER_TEAM_AFTER, LEAD_ON_BAD_LINK_FOR, STAND_ASIDE_FOR};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
-/// leaderships move only for a difference of this much. So do those in the leader zone, since the others are far away.
+/// leaderships move only for a difference of this much.
 const GRAVE: Duration = Duration::from_millis(50);
+/// A leader in the leader zone moves for this much. A payment meets its slowness several times, and the distance to another zone once or twice.
+const WORTH_THE_DISTANCE: Duration = Duration::from_millis(10);
 /// A follower that is slower than this is given no leadership, even by a leader that is slower still. Its election would
 /// pause the shard for seconds, and a few of those would keep claims beyond their limit.
 const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
@@ -175,7 +177,8 @@ impl MemberSlowness {
         let mut fit = self.quick_voters(leader, own);
         if self.is_in_leader_zone == Some(false) {
             // The planner then hands over only to the leader zone, where any node is fit that would stay.
-            let would_stay = |its| Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER.min(GRAVE + own.into());
+            let would_stay =
+                |its| Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER.min(WORTH_THE_DISTANCE + own.into());
             fit.extend(
                 leader.membership.voters().filter(|id| self.expected(id.node).is_some_and(would_stay)),
             );
@@ -227,7 +230,8 @@ impl MemberSlowness {
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
         let own =
             own.filter(|own| own.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER)?;
-        let stays = self.is_in_leader_zone == Some(true) && Duration::from(own) <= GRAVE + its.into();
+        let stays =
+            self.is_in_leader_zone == Some(true) && Duration::from(own) <= WORTH_THE_DISTANCE + its.into();
         (!stays && stake.time_to_be_sure(own.into(), its.into()) <= WINNER_LEAVES_WITHIN).then_some(quickest)
     }
 
@@ -315,9 +319,9 @@ impl MemberSlowness {
         if quick.contains(&leader.id) {
             return Vec::new();
         }
-        let is_costly =
-            group == GroupId::DIRECTORY || membership.is_moving() || self.is_in_leader_zone == Some(true);
-        let least_gain = if is_costly { GRAVE } else { Duration::ZERO };
+        let is_costly = group == GroupId::DIRECTORY || membership.is_moving();
+        let distance = if self.is_in_leader_zone == Some(true) { WORTH_THE_DISTANCE } else { Duration::ZERO };
+        let least_gain = if is_costly { GRAVE } else { distance };
         let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
         let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);
         staying
