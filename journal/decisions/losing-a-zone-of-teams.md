@@ -1,7 +1,7 @@
 # Routes heal beside the election, and a handover must be short
 
 - **Decision:** A node that misses a hub probes that team's followers. A busy team's leader is missed after 250 ms. A leader hands over by choice only to a follower that could soon serve.
-- **Status:** In use. The aims are met on one machine. **On 63 machines they were missed** at the last trial, which had only the changes to routes.
+- **Status:** In use. The aims are met on one machine. On 63 machines a frozen zone meets its 2 s, but **the other aims are missed there.**
 - **Key figure:** Among 18 nodes at 90,000 a second, a frozen leader costs 0.42 to 0.53 s, where it cost 1.04 to 1.31.
 - **What lost:** Standing links to every possible hub, copies of relayed messages, and an election at a reset connection. All lost on paper.
 
@@ -36,6 +36,16 @@ In all six, p99 was back within 100 ms after 2 s at most. **No change was timed 
 
 On 63 machines, one run had the changes to routes and scouts, beside others' changes to clients and credit, and on other hosts than the run before. Its slowest payment took 3.0 s, against 4.0, and the first second's p99 was 1.2 s, against 2.2.
 **The return then cost 2.5 s,** against 0.8. The last resort and the planner's 3 s answer that, and came later.
+
+These single runs then had all the changes, at 1f7bb752 with a trial of direct links that was later withdrawn. That build also has others' changes to clients, credit and catching up. A calm second's slowest payment took 0.4 to 0.6 s.
+
+| 63 machines | the slowest payment, s | aim | p99 afterwards, ms |
+| --- | --- | --- | --- |
+| three nodes freeze, `retail` at 300,000 a second | **1.11** | 0.7 | as before, 130 to 170, after 1 s |
+| a zone freezes, the same load | 1.43 | 2 | **170 to 240** after 4 s |
+| it returns | **1.12** | 0.5 | up to 410 for 7 s |
+| a zone is killed, `gateways` at 250,000 | **2.61** | 2 | **260 to 590** |
+| zones 25 ms apart, and the one with all leaders freezes, `retail` at 250,000 | **4.15,** and 3.41 at its return | 2 | 420 to 730 after 4 s |
 
 Two zones carry about two thirds of what three do, since followers' signatures set the limit. The run that never cleared was offered 350,000 a second, and its machines carried 445,000 with every zone up.
 
@@ -81,7 +91,7 @@ That run was stopped before its claims were judged.
 
 ## Next steps
 
-1. Freeze a zone and single nodes on 63 machines, three times each.
+1. Repeat the runs on 63 machines, and trace their slowest payments. We guess that they are rivals of payments whose validators have died.
 2. When a zone returns, many shards take a spare witness and then give it back. A witness that has only just been reached should not count as a spare.
 3. The simulator still trusts a dead relay for 500 ms, so it cannot time a grid's failover.
 
