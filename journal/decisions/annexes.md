@@ -2,7 +2,7 @@
 
 - **Decision:** If a majority needs a replica that lacks a snapshot or a long log, the leader also sends it the new entries. It syncs them beside its log, and they commit.
 - **Status:** In use, from format 27.
-- **Key figure:** On real processes whose snapshots were held up for as long as we liked, the slowest payment took 1.5 s, through the deaths of both other nodes in turn. Before, the shards stopped until the copy ended.
+- **Key figure:** On real processes whose snapshots were held up for as long as we liked, the slowest payment took 1.5 s, through the deaths of both other nodes in turn. Before, the shards stopped until the copy ended. **Near the peak on 63 machines the aim of 2 s is missed:** the slowest took 8.1 s, though every shard had its annex within 0.5 s.
 - **What lost:** Copying whole logs between followers, a second run of entries inside Raft's own log, and a quicker copy.
 
 ## The problem
@@ -36,6 +36,22 @@ The last row rests on this. Take the longest log among a majority. If the entry 
 
 The model leaves out members, splits, and leaders that are reverted within their term. The simulator's scripts in `witnessed/annexes.rs` play those on the real code, and each of eight planted bugs is caught by one.
 The random search of `witnessed` also runs from a state with an annex.
+
+## Figures
+
+Each is one run. No answer was wrong.
+
+| run | result |
+| --- | --- |
+| `needed-laggard`: three nodes, 500 a second, snapshots held up | The slowest payment took 1.5 s. |
+| 63 machines at bb62e925, `retail` at 250,000. A zone is frozen for 20 s, and another is killed 0.2 s after it thaws. | All 54 shards had an annex and a leader within 0.5 s of the kill. But two seconds accepted only 115,000 and 161,000, the slowest payment took 8.1 s, and the backlog lasted 12 s. We have no such run without annexes. |
+| Three two-core nodes with 110 million coins, at 15,000 a second. One has lost all its checkpoints, and a partner is killed as it begins to fetch. | All eight shards served within about a second of the kill, and went on while the snapshots came. Three of the eight had arrived after 37 s. |
+| The same nodes. One is stopped for 20 s, and a partner is killed as it goes on. | The slowest payment from then on took about 2.8 and 2.5 s without annexes, and 5.4 and 1.4 s with them. |
+
+The last two rows ran at a load average of 70 to 240 on 32 cores, where seconds without any fault had payments of 7 to 10 s. So they show that shards go on, and say nothing of latency.
+
+On 63 machines most refusals were the returning nodes', for `pressure`. They take their clients back at once, while their lanes have 20 s of log to apply and a third of the cluster is dead.
+Next, a node that was only frozen or cut off should turn clients away until it is current, as a restarted one does. We have not tried that.
 
 ## What it costs
 
