@@ -83,6 +83,8 @@ The first column's p50 rose because the payments that need the starved team are 
 The second and third rows gained nothing here, and are kept for what the real machines showed. There, a threshold of 88% alone had 1,953 refusals and a p99 of 516 ms with a zone killed, where the run before had 2 million and 4,293.
 But a control in a quieter minute did as well, so that shows no gain. Offered 1.1 million a second, they accepted 608,000 with it and 562,000 without, once each.
 
+With all of these changes and many others, a killed zone at 250,000 a second gave 437 refusals and a p99 of 537 ms, in one run. With zones 25 ms apart and all leaders in one, 500,000 a second still gave 691,000 refusals, which we have not traced.
+
 A line now stays long unless most shards are pressed. When one leader of three ran at half speed for 3 s at 60% of the load, that cut refusals from 579 to 72, and raised the p99 of the admitted from 954 to 1,080 ms.
 For 5 s, it cut them from 2,217 to 608, and raised it from 1,316 to 1,806.
 
@@ -113,7 +115,8 @@ These lost. With random stalls, runs differ by a tenth, so we trust only the lar
 - Aborts need no credit, and [can swamp a starved leader](../open-bugs/aborts-swamp-a-starved-leader.md).
 - A bottleneck that makes no leader busy, such as a narrow link, still gets 600 ms of work.
 - A chain is not shown to make 100,000 links a second. We guessed that its client's window holds it back, and 1aad1380 has switches for that. On a starved machine, a window four times as wide made 11,000 links a second against 15,000,
-  and raised the p99 of the shard's other payments from 154 to 1,338 ms, in one run each. So we left it alone. Nor have we timed a storm beside a sweep, or very wide payments at the peak.
+  and raised the p99 of the shard's other payments from 154 to 1,338 ms, in one run each. So we left it alone.
+  On a machine with a load average of 120, `bench` made 46,000 to 71,000 links a second in three runs. The leader's lane took about 7 µs a link and was under half busy, and links waited 300 to 550 ms there, as they would for a late parent. Nor have we timed a storm beside a sweep, or very wide payments at the peak.
 - A refusal tells the client its reason and a fixed delay, but its cause is only in the metrics.
 
 ## In detail

@@ -152,6 +152,7 @@ Each row adds to those above it. Cells give the longest time in a seed, as the m
 So every half of the rule was worse than none of it. A copy that joined on one coin and waited on another was aborted for its wait, and so was one that a follower took for as old as its claim.
 
 Beside witnesses that sync in 1,250 ms, the third write made a claim outlast 10 s. So no copy takes over where three writes may not fit into that limit.
+Nor does one take over from a ticket that is still renewed. Both conditions came after the table, and 64 seeds with the second had the same medians and none late.
 
 Two seeds of 200 are still late, against 13, each by one ring. We have not traced them. Having every dry run wait for another payment's favourite made five late, and was not kept. None of this has run on real processes.
 
