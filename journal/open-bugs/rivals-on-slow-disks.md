@@ -154,6 +154,9 @@ So every half of the rule was worse than none of it. A copy that joined on one c
 Beside witnesses that sync in 1,250 ms, the third write made a claim outlast 10 s. So no copy takes over where three writes may not fit into that limit.
 Nor does one take over from a ticket that is still renewed. Both conditions came after the table, and 64 seeds with the second had the same medians and none late.
 
+Among nodes that stand still for up to 0.8 s, taking over gained nothing: 157 of 240 seeds had a late contest with it, and 142 without. So a leader that has lately stood still allows none.
+We found that because seed 1 of `claims_end_when_a_node_dies_among_starved_ones` had a claim of 10.8 s. Its cause was [a second election](claims-on-slow-machines.md), which took 6.5 s. That is not cured, and the seed now only takes another course.
+
 Two seeds of 200 are still late, against 13, each by one ring. We have not traced them. Having every dry run wait for another payment's favourite made five late, and was not kept. None of this has run on real processes.
 
 We also considered logging Aborts behind a new leader's first entry, before it serves. That would save a write in every case, but it changes what a leader may do before its seals, so we did not build it.

@@ -15,6 +15,8 @@ const WITNESS_DELAYS_PER_WRITE: u32 = 4;
 
 /// By [`write_time`], which goes by the slowest answers, and on such a log is three times the mean.
 const SLOWEST_WRITE_OF_THREE: Duration = Duration::from_millis(4800);
+/// A lane has stood still if two ticks are this far apart.
+const STANDSTILL: Duration = Duration::from_millis(300);
 
 /// About how long a write takes with no queue, on a node and with witnesses that are this slow.
 pub fn write_time(own_delay: Duration, witness_delay: Duration) -> Duration {
@@ -26,6 +28,9 @@ pub(super) struct LogPace {
     /// Since when writes have been queued and no entry has been applied.
     stalled_since: Option<Now>,
     slow_until: Now,
+    /// The last tick, and the last that came after the lane had stood still.
+    ticked_at: Option<Now>,
+    stood_still_at: Option<Now>,
     /// When a write last took so long that an attempt with a few such writes would be resolved.
     queued_at: Option<Now>,
     /// How long a write takes with no queue.
@@ -34,6 +39,10 @@ pub(super) struct LogPace {
 
 impl LogPace {
     pub fn tick(&mut self, now: Now, has_writes: bool) {
+        if self.ticked_at.replace(now).is_some_and(|at| now >= at + STANDSTILL) {
+            self.stood_still_at = Some(now);
+        }
+        self.stood_still_at.take_if(|at| now >= *at + LOG_SLOW_FOR);
         self.queued_at.take_if(|at| now >= *at + LOG_SLOW_FOR);
         let is_slow = has_writes && *self.stalled_since.get_or_insert(now) + LOG_SLOW_AFTER <= now;
         if is_slow {
@@ -49,9 +58,9 @@ impl LogPace {
         self.write_time > VERY_SLOW_WRITE || now < self.slow_until
     }
 
-    /// Whether a claim that is overdue can last for three more writes, and still end in time.
+    /// Whether a claim that is overdue can last for three more writes, and still end in time. A lane that stands still cannot tell.
     pub fn has_time_for_three_writes(&self) -> bool {
-        self.write_time <= SLOWEST_WRITE_OF_THREE
+        self.write_time <= SLOWEST_WRITE_OF_THREE && self.stood_still_at.is_none()
     }
 
     pub fn note_long_write(&mut self, now: Now) {

@@ -457,8 +457,7 @@ fn beside_an_abandoned_claim() -> (TestLeader, Payment) {
     let payment = pay(leader.mint(0), 1);
     leader.shard.set_write_time(Duration::from_secs(1));
     assert!(is_claimed(leader.call(claim(&payment, 10))));
-    leader.wait(100);
-    assert_eq!(leader.wait(4000).len(), 1);
+    assert_eq!(wait_and_renew(&mut leader, 4100, payment.input(0), 0).len(), 1);
     (leader, payment)
 }
 
@@ -479,14 +478,21 @@ fn on_a_slow_log_one_copy_takes_over_an_abandoned_claim_for_a_short_time() {
     leader.call(release(payment.input(0), 10));
     assert_eq!(wait_and_renew(&mut leader, 1400, payment.input(0), 12), []);
     assert_ne!(wait_and_renew(&mut leader, 200, payment.input(0), 12), []);
-    leader.wait(1000);
+    wait_and_renew(&mut leader, 1000, payment.input(0), 0);
     assert!(!take_over(&mut leader, &payment, 11), "a series of copies could keep the coin for ever");
+}
+
+#[test]
+fn no_copy_takes_over_at_a_leader_that_has_stood_still() {
+    let (mut leader, payment) = beside_an_abandoned_claim();
+    leader.wait(500);
+    assert!(!take_over(&mut leader, &payment, 12));
 }
 
 #[test]
 fn a_follower_gives_a_ticket_that_has_just_joined_an_old_claim_the_same_time() {
     let (mut leader, payment) = beside_an_abandoned_claim();
-    leader.wait(1000);
+    wait_and_renew(&mut leader, 1000, payment.input(0), 0);
     assert!(take_over(&mut leader, &payment, 12));
     leader.shard.lead(Duration::ZERO, false);
     let mut stale_after = |ms| Vec::from_iter(leader.wait(ms).into_iter().map(|it| it.ticket));
