@@ -98,15 +98,17 @@ took 1.2% of a core and 47 MB. The directory's leader took 11% at rest and 13% u
 
 `cargo run --release -p tollgate-sim --example lane_cost NODES 0` runs the lanes of a cluster at rest, on simulated time.
 
-| nodes | 54 | 120 | 300 |
-| --- | --- | --- | --- |
-| a node's messages a second | 43.4 | 43.0 | 42.8 |
-| their bytes | 8,824 | 8,751 | 8,761 |
+| nodes | 54 | 120 | 300 | 1,002 |
+| --- | --- | --- | --- | --- |
+| a node's messages a second | 43.4 | 43.0 | 42.8 | 42.7 |
+| their bytes | 8,824 | 8,751 | 8,761 | 8,769 |
+| its CPU time, µs a second | 1,075 | 1,435 | 2,144 | 2,184 |
 
-Its CPU time there doubled from 54 nodes to 300. A profile of 240 showed no function that stood out, and we take it for the cache that all those lanes share.
+Those are single runs on a busy host. The CPU time doubled up to 300 nodes, and then stayed. A profile of 240 showed no function that stood out, and we take it for the cache that all those lanes share.
 
 On real processes (ea862ac3, with credentials), the median node of 12 took 5.6% of a core, and that of 120 took 4.5 and 3.6% in two runs. But it had 38 sockets among 12, and 87 and 99 among 120.
 The 120 formed in 56 and 22 s, on a host whose load average was over 400, although each node used only one second of CPU for that. So the times say little, but the 2,600 to 3,300 failed dials showed that a slow cluster still made work for itself.
 
 We found one more cause by reading. A validator that has found any shard silent for 2 s asked another node about it in every tick, which is up to 20 dials a second, even while the directory could tell it of any move.
 A cluster of 120 now asks 2.5 a second, and one in 2.9 s while the directory answers. Clusters of under 16 are as before. The price is that, with the directory down, a shard that has left all its known nodes is found eight times later.
+We have not measured what that gains. Nor have we run 300 real nodes with witnesses, or repeated the growth from 120 to 159, which both need a quiet machine.
