@@ -63,6 +63,8 @@ async fn a_follower_saves_what_it_had_read_and_a_gap_in_its_files_is_a_hole() {
     std::fs::create_dir(folder.join("standby")).unwrap();
     assert_says(try_plan(folder, "--follower standby").unwrap_err(), "no follower");
     let _follower = follow(&old);
+    // Until then it has two copiers, and may store a payment in two files.
+    wait_until_logged(&old, "is up to date").await;
 
     let tails = Tails::of(standby(&old), old.ledger.id, 0);
     let (mut coins, mut files) = (Vec::new(), Vec::new());
