@@ -48,3 +48,6 @@ type APIError struct {
 }
 
 func (e *APIError) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
+
+// awaitsAnOrder reports whether only a freeze authority can end the refusal, so that it says nothing of the load.
+func (e *APIError) awaitsAnOrder() bool { return e.Code == "frozen" || e.Code == "not_frozen" }

@@ -1,6 +1,7 @@
 package tollgate
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -27,4 +28,25 @@ func TestRetriesArePaidForByAnswersAndByTime(t *testing.T) {
 	expect(2)
 	now = now.Add(time.Second)
 	expect(retriesPerSecond)
+}
+
+func TestFrozenCallsHoldUpNoOther(t *testing.T) {
+	// No attempt sends anything.
+	transport := must(newTransport(Config{Endpoints: []string{"http://127.0.0.1:1"}}, answerWithin))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for range maxOpenCalls {
+		tried := make(chan struct{}, 1)
+		go transport.persist(ctx, func(sender) error {
+			select {
+			case tried <- struct{}{}:
+			default:
+			}
+			return &APIError{Code: "frozen", Retry: true}
+		})
+		<-tried
+	}
+	if err := transport.persist(ctx, func(sender) error { return ctx.Err() }); err != nil {
+		t.Fatal(err)
+	}
 }

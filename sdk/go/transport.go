@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -36,6 +37,8 @@ type transport struct {
 	// A call keeps its place while it pauses, so that refusals slow the client down.
 	places  chan struct{}
 	retries retryBudget
+	// Calls that wait for a freeze or a thaw give up their places, and retry at this budget's cost.
+	parkedRetries retryBudget
 }
 
 // sender makes one HTTP request to one endpoint, and decodes a reply of status 200. Without reply, it expects 204.
@@ -71,9 +74,10 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 		ctx, cancel = context.WithTimeout(ctx, defaultDeadline)
 		defer cancel()
 	}
+	retries, leave := &t.retries, sync.OnceFunc(func() { <-t.places })
 	select {
 	case t.places <- struct{}{}:
-		defer func() { <-t.places }()
+		defer leave()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -89,8 +93,12 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 			unusable[endpoint] = true
 		}
 		if err == nil || (isRefusal && !refusal.Retry) || len(unusable) == len(t.urls) {
-			t.retries.noteAnswer(pause > firstPause)
+			retries.noteAnswer(pause > firstPause)
 			return err
+		}
+		if isRefusal && refusal.awaitsAnOrder() {
+			leave()
+			retries = &t.parkedRetries
 		}
 		wait, movesOn := pause, !isRefusal || refusal.RetryElsewhere
 		if movesOn {
@@ -99,7 +107,7 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 		if isRefusal && (!movesOn || pause > firstPause || len(t.urls) == 1) {
 			wait = max(pause, time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 		}
-		if !sleep(ctx, wait+rand.N(wait/2)) || !t.retries.await(ctx) {
+		if !sleep(ctx, wait+rand.N(wait/2)) || !retries.await(ctx) {
 			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 	}

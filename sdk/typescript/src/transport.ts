@@ -15,6 +15,8 @@ export const MAX_OPEN_CALLS = 64;
 const REUSE_WITHIN_MS = 5000;
 /** Node's codes for a certificate that it does not trust, and for TLS at a port that has none. */
 const LASTING_FAULT = /CERT|UNABLE_TO_VERIFY|EPROTO/;
+/** Only a freeze authority can end these refusals, so they say nothing of the load. */
+const AWAITS_AN_ORDER = new Set(["frozen", "not_frozen"]);
 
 /** Makes one request to one endpoint, and gives the JSON of a reply with status 200. By default, it posts if there is a body. */
 export type Send = (path: string, body?: unknown, method?: "DELETE") => Promise<unknown>;
@@ -44,6 +46,8 @@ export class Transport {
   readonly #tryForMs: number;
   readonly #agents: { http: http.Agent; https: https.Agent };
   readonly #retries = new RetryBudget();
+  /** Calls that wait for a freeze or a thaw give up their places, and retry at this budget's cost. */
+  readonly #parkedRetries = new RetryBudget();
   #turn = 0;
   #open = 0;
   readonly #waiting = new Set<() => void>();
@@ -60,12 +64,18 @@ export class Transport {
     const signal = options.signal ? AbortSignal.any([options.signal]) : AbortSignal.timeout(DEFAULT_DEADLINE_MS);
     // A call keeps its place while it pauses, so that refusals slow the client down.
     await this.#takePlace(signal);
-    try {
-      return await this.#repeat(signal, attempt);
-    } finally {
+    let isHeld = true;
+    const leave = () => {
+      if (!isHeld) return;
+      isHeld = false;
       const [next] = this.#waiting;
       if (next && this.#waiting.delete(next)) next();
       else this.#open -= 1;
+    };
+    try {
+      return await this.#repeat(signal, attempt, leave);
+    } finally {
+      leave();
     }
   }
 
@@ -81,9 +91,10 @@ export class Transport {
     });
   }
 
-  async #repeat<T>(signal: AbortSignal, attempt: (send: Send) => Promise<T>): Promise<T> {
+  async #repeat<T>(signal: AbortSignal, attempt: (send: Send) => Promise<T>, leave: () => void): Promise<T> {
     const [{ urls }, unusable] = [this.#settings, new Set<URL>()];
     let cause: unknown;
+    let retries = this.#retries;
     for (
       let pauseMs = FIRST_PAUSE_MS;
       !signal.aborted && unusable.size < urls.length;
@@ -95,12 +106,16 @@ export class Transport {
         const answer = await attempt((path, body, method) =>
           this.#send(method ?? (body ? "POST" : "GET"), new URL(path, url), body, signal),
         );
-        this.#retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
+        retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
         return answer;
       } catch (error) {
         if (error instanceof ApiError && !error.retry) {
-          this.#retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
+          retries.noteAnswer(pauseMs > FIRST_PAUSE_MS);
           throw error;
+        }
+        if (error instanceof ApiError && AWAITS_AN_ORDER.has(error.code)) {
+          leave();
+          retries = this.#parkedRetries;
         }
         if (LASTING_FAULT.test(String((error as NodeJS.ErrnoException).code))) unusable.add(url);
         if (!signal.aborted || !cause) cause = error;
@@ -109,7 +124,7 @@ export class Transport {
         const isFresh = elsewhere && pauseMs === FIRST_PAUSE_MS && urls.length > 1;
         const waitMs = Math.max(pauseMs, isFresh ? 0 : afterMs) * (1 + Math.random() / 2);
         await sleep(waitMs, undefined, { signal }).catch(() => undefined);
-        await this.#retries.wait(signal);
+        await retries.wait(signal);
       }
     }
     throw new UnavailableError(`no endpoint has answered: ${String(cause)}`, { cause });

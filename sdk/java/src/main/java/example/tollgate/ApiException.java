@@ -23,4 +23,9 @@ public final class ApiException extends TollgateException {
   public String code() {
     return code;
   }
+
+  /** Says whether only a freeze authority can end it, so that it says nothing of the load. */
+  boolean awaitsAnOrder() {
+    return code.equals("frozen") || code.equals("not_frozen");
+  }
 }

@@ -47,7 +47,9 @@ final class Transport {
   private final AtomicInteger current = new AtomicInteger();
   // A call keeps its place while it pauses, so that refusals slow the client down.
   private final Semaphore places = new Semaphore(MAX_OPEN_CALLS, true);
-  private final RetryBudget retries = new RetryBudget();
+  private final RetryBudget sharedRetries = new RetryBudget();
+  // Calls that wait for a freeze or a thaw give up their places, and retry at this budget's cost.
+  private final RetryBudget parkedRetries = new RetryBudget();
 
   Transport(Config config, List<String> endpoints, Duration tryFor) {
     for (String endpoint : endpoints) {
@@ -80,32 +82,50 @@ final class Transport {
     if (!deadline.acquires(places)) {
       throw new TollgateException("the call ended while it waited behind others");
     }
+    Place place = new Place();
     try {
-      return repeat(deadline, attempt);
+      return repeat(deadline, attempt, place);
     } finally {
-      places.release();
+      place.leave();
     }
   }
 
-  private <T> T repeat(Deadline deadline, Attempt<T> attempt) {
+  /** One call's hold on a place. */
+  private final class Place {
+    private boolean isHeld = true;
+
+    void leave() {
+      places.release(isHeld ? 1 : 0);
+      isHeld = false;
+    }
+
+    RetryBudget retries() {
+      return isHeld ? sharedRetries : parkedRetries;
+    }
+  }
+
+  private <T> T repeat(Deadline deadline, Attempt<T> attempt, Place place) {
     Set<URI> untrusted = new HashSet<>();
+    Exception failure = null;
     for (Duration pause = FIRST_PAUSE;
         ;
         pause = Collections.min(List.of(pause.multipliedBy(2), MAX_PAUSE))) {
       boolean isRetry = !pause.equals(FIRST_PAUSE);
       int turn = current.get();
       URI url = urls.get(turn);
-      Exception failure;
       Duration wait = pause;
       boolean movesOn = true;
       try {
         T answer = attempt.run(new Endpoint(url, deadline));
-        retries.noteAnswer(isRetry);
+        place.retries().noteAnswer(isRetry);
         return answer;
       } catch (ApiException refusal) {
         if (!refusal.isTemporary) {
-          retries.noteAnswer(isRetry);
+          place.retries().noteAnswer(isRetry);
           throw refusal;
+        }
+        if (refusal.awaitsAnOrder()) {
+          place.leave();
         }
         failure = refusal;
         movesOn = refusal.movesOn;
@@ -113,7 +133,10 @@ final class Transport {
           wait = Collections.max(List.of(pause, refusal.retryAfter));
         }
       } catch (IOException | IllegalArgumentException e) {
-        failure = e;
+        // A try that the deadline has cut short says less than the answer before it.
+        if (failure == null || !deadline.hasPassed()) {
+          failure = e;
+        }
         if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
             .anyMatch(CertificateException.class::isInstance)) {
           untrusted.add(url);
@@ -127,7 +150,7 @@ final class Transport {
       }
       if (!deadline.outlasts(
               wait.plusNanos(ThreadLocalRandom.current().nextLong(wait.toNanos() / 2)))
-          || !retries.takeBy(deadline)) {
+          || !place.retries().takeBy(deadline)) {
         throw new TollgateException(
             "the call ended with no final answer, after: " + failure, failure);
       }

@@ -11,7 +11,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +125,60 @@ final class ClientTest {
           Collections.nCopies(200, Optional.empty()),
           new Client(node.config()).submitAll(Collections.nCopies(200, payment)));
     }
+  }
+
+  @Test
+  void frozenPaymentsHoldUpNoOther() throws Exception {
+    int calls = Transport.MAX_OPEN_CALLS + 1;
+    Set<PaymentId> seen = ConcurrentHashMap.newKeySet();
+    CountDownLatch sent = new CountDownLatch(calls);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (var node =
+        new MockServer(
+            (path, body) -> {
+              SignedPayment asked = paymentsIn(body).get(0);
+              if (asked.id().equals(payment.id())) {
+                return MockServer.outcomes(MockServer.outcome(asked, "accepted", ""));
+              }
+              if (seen.add(asked.id())) {
+                sent.countDown();
+              }
+              return MockServer.outcomes(MockServer.outcome(asked, "retry", "frozen"));
+            })) {
+      Client client = new Client(node.config());
+      List<Future<?>> frozen =
+          IntStream.range(0, calls)
+              .<Future<?>>mapToObj(
+                  i -> threads.submit(() -> client.submit(Vectors.mint(Instant.now()))))
+              .toList();
+      assertTrue(sent.await(100, TimeUnit.SECONDS));
+      client.submit(payment);
+      assertTrue(frozen.stream().noneMatch(Future::isDone));
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  @Test
+  void aTryThatIsCutShortDoesNotHideTheLastAnswer() throws Exception {
+    var refusal = new ApiException(Json.MAPPER.readTree("{\"code\": \"frozen\"}"), false);
+    AtomicBoolean hasAnswered = new AtomicBoolean();
+    Config config = Config.of(Map.of());
+    Transport transport = new Transport(config, config.endpoints(), Transport.ANSWER_WITHIN);
+    Transport.Attempt<Void> attempt =
+        at -> {
+          if (!hasAnswered.getAndSet(true)) {
+            throw refusal;
+          }
+          Thread.currentThread().interrupt();
+          throw new IOException("cut short");
+        };
+    var failure =
+        assertThrows(
+            TollgateException.class,
+            () -> transport.persist(Deadline.after(Duration.ofMinutes(2)), attempt));
+    assertTrue(Thread.interrupted());
+    assertEquals(refusal, failure.getCause());
   }
 
   @Test
