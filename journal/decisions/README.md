@@ -19,6 +19,7 @@
 - [Batches on the payment path](batches.md)
 - [Being paid safely](being-paid.md)
 - [What one client can make a lane do](bounded-turns.md)
+- [Trying to break freezes and the Java SDK](breaking-freezes.md)
 - [Trying to break the stamped log, the rebuild, the upgrade and salvage](breaking-the-log-and-rebuild.md)
 - [Breaking the restore](breaking-the-restore.md)
 - [Trying to break the witnessed commit](breaking-witnesses.md)

@@ -23,7 +23,8 @@ void test("frozen calls hold up no other", async () => {
   // No attempt sends anything.
   const transport = new Transport(resolve({ endpoints: ["http://127.0.0.1:1"], token: "" }, NODES), ANSWER_WITHIN_MS);
   const ended = new AbortController();
-  const options = { signal: AbortSignal.any([ended.signal, AbortSignal.timeout(120_000)]) };
+  const options = { signal: ended.signal };
+  setTimeout(() => ended.abort(), 60_000).unref();
   const refuse = () => Promise.reject(apiError({ code: "frozen", message: "", retry: true }));
   const frozen = Promise.allSettled(Array.from({ length: MAX_OPEN_CALLS }, () => transport.persist(options, refuse)));
   assert.equal(await transport.persist(options, () => Promise.resolve(options.signal.aborted)), false);
