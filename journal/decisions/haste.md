@@ -1,7 +1,7 @@
 # Six nodes on one machine: haste, and what limits capacity
 
 - **Decision:** A node that has four or more cores, little to send and no lateness makes its rounds six times shorter, and gathers no signatures.
-- **Status:** In use. Haste often begins late, so the aim of 13 ms is not met reliably. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
+- **Status:** In use. In the last measurement haste seems not to have begun, so the aim of 13 ms is missed. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
 - **Key figure:** At 5,000 a second, rounds that were four and eight times shorter gave a p99 of 13.6 and 9.7 ms, where deabbc1e had 19.8 to 26.4. They took twice the CPU.
 - **What lost:** Shorter rounds alone, entries between rounds, a third lane, a third signature thread, fewer shards, and larger batches of signatures.
 
@@ -29,14 +29,17 @@ A payment with a claim waits for three rounds of up to 4 ms, and for a gap of 1.
 - Our first version had 13 ms at 1,200 to 1,250 µs. The aim of [three cores](fixed-costs.md) at this rate is now further off: the servers take about eight. We chose the wait, since those cores are idle.
 
 **The rule as it landed met 13 ms in one run of four.** At 61703f3e, for 8 s each, p50 was 7.5, 10.4, 11.5 and 6.4 ms, and p99 18.8, 21.1, 21.9 and 12.0. The seconds with a median under 7 ms had a p99 of 9.7 to 15.3.
-In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. Haste now goes by the present one, which we have not timed.
+In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. Haste now goes by the present one, and by the machine's idle time.
+
+**Since then it seems not to begin at all.** In three turns on a quiet 32-core EPYC, with files in memory, ea862ac3 had a p50 of 3.8 to 4.5 ms and a p99 of 6.1 to 9.7, at 1,490 to 1,560 µs a payment.
+19cf4ec4 had 7.8 to 8.4 and 17.5 to 18.9, at 755 to 907 µs. That machine was mostly idle, so the rule should have let haste begin. We suspect its `/proc/uptime`, and have not found the cause.
 
 ## In detail: when a node is in haste
 
 Four times a second, a node of at least four cores looks at the bytes that it has sent its peers, at its present [slowness](slowness.md), and at its machine's idle time. Haste ends at once at 8 MB a second, 3 ms or 60% busy. It begins after a second under three fifths of each.
 So a node under load pays nothing for it, and neither does one whose machine or disk is full. The beat is not changed.
 
-The idle time came later. Slowness rises only once a machine is full, so thirty quiet clusters on one machine would each spend CPU that the others need. **On an idle machine, haste still costs half as much CPU again as deabbc1e.** The table shows no setting that has the wait without that.
+The idle time came later. Slowness rises only once a machine is full, so thirty quiet clusters on one machine would each spend CPU that the others need. **Wherever haste begins, it still costs half as much CPU again as deabbc1e.** The table shows no setting that has the wait without that.
 
 We thought of going by the share of the cores in use alone. That would have raised the CPU of every middling load until it reached the share.
 

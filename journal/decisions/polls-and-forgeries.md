@@ -54,6 +54,17 @@ These are three turns each on a 32-core EPYC without IFMA, with files in memory.
 
 So the changes neither gain nor cost anything beyond noise, except perhaps 3% of the CPU under polls. Both accepted 99.4 to 99.7% of what `main` offered. The shares and the charges act only when a node's queue is full, and we timed no such run. Nor did we time each change by itself.
 
+## The scenarios on a quiet machine
+
+These are three runs of 19cf4ec4 on a 32-core EPYC, with files in memory, halves of 4 s, and `--capacity 100000`. That capacity was given, and is below the true one. No promise was broken.
+
+| | the others' goodput | their p99 in ms, calm and then during | the nuisances' own p99 |
+| --- | --- | --- | --- |
+| `forger` | 1.00 each | 31, 30; 31, 29; 30, 29 | 35, 31; 35, 30; 34, 29 |
+| `polls` | 0.996 to 1.00 | 37, **93**; 36, **82**; 44, **150** | 39, 102; 38, 87; 48, 155 |
+
+So `forger` meets both aims. `polls` keeps the goodput, but **its p99 grows 2.3 to 3.4 times, where the aim is two.** Its copies add two thirds to the signatures, and the clients run on the same cores. We did not profile it.
+
 ## In detail
 
 - **Suspicion** is the forged share of about the last 1,024 signatures, and all of a rejected payment's count. Above one in 200 the stream is checked apart, in the size of batch for which `Backend::best_batch` expects the least cost.

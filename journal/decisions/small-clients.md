@@ -53,6 +53,19 @@ Each row is one run of 12 s of `gateways` at 250,000 a second, which gives each 
 - Four followers that stated under 3.5 ms of slowness took under 800 payments a second, beside others with 14,000. We infer that they had called themselves starved, which a follower no longer tells clients.
 - With a zone killed, the paced build accepted everything, and from five seconds on each second's p99 was 241 to 430 ms. The old rules had given 365 to 6,783 on one set of hosts, and 135 to 549 on this one. **So no gain in p99 is shown.** The rest of the tail is in teams whose own nodes are starved.
 
+The finished rules ran with other changes, so these runs show no gain of theirs alone. With every zone up, two builds had 62 / 136 and 71 / 153 ms. With a zone killed, the first had 104 / 537, and refused 437 requests.
+
+## On one machine
+
+These are three turns on a quiet 32-core EPYC, with files in memory and windows of 6 s. The builds differ by other changes too.
+
+| | ea862ac3: p50; p99; µs a payment | 19cf4ec4 |
+| --- | --- | --- |
+| `gateways`, nine nodes with `cores=2`, 50,000 a second | 29, 28, 28; 44, 42, 42; 158, 152, 140 | 28, 27, 27; 43, 42, 42; **164, 159, 161** |
+| `retail`, six nodes, 150,000 a second | 27, 19, 18; 59, 41, 40; 105, 95, 89 | 23, 20, 22; 48, 44, 48; **110, 103, 100** |
+
+The later build took 4 to 15% more CPU in every turn, and we have not found which change did that. With no slow node and no queue, these rules have nothing to gain, and asking idle links costs an estimated 3 µs of `gateways`.
+
 ## In detail
 
 - **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node states half a second, unless it is a team's follower. So does a leader whose queue is over 3 ms. That is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
