@@ -131,13 +131,14 @@ impl Model {
         let entries = snapshot
             .entries(&Page { within, reference: None, is_newest_first: false, limit: 1000 })
             .await
-            .unwrap();
+            .unwrap()
+            .entries;
         let own = payments.filter(|it| it.inputs().chain(it.coins()).any(|it| Account::of(&it) == account));
         let is_exchange = |it: &Payment| it.inputs().any(|it| it.owner == owner && it.asset != account.asset);
         let found = entries.iter().map(|it| (it.posting.id, it.posting.is_exchange()));
         assert!(found.eq(own.map(|it| (it.id(), is_exchange(&it)))));
         let page = Page { within, reference: Some(vec![1]), is_newest_first: true, limit: 1000 };
-        let labelled = snapshot.entries(&page).await.unwrap();
+        let labelled = snapshot.entries(&page).await.unwrap().entries;
         assert!(labelled.iter().eq(entries.iter().rev().filter(|it| it.posting.reference == [1])));
         snapshot.close().await.unwrap();
     }
@@ -234,6 +235,32 @@ async fn two_schemas_of_one_database_are_made_at_once() {
     let [a, b] = ["a", "b"].map(|it| database_at(&format!("{}&options=-csearch_path%3D{it}", server.url())));
     let _first = a.create().await.unwrap().unwrap();
     assert!(timeout(PATIENCE, b.create()).await.expect("it waits for the first").unwrap().is_some());
+}
+
+/// The statement outlasts two looks at the server.
+async fn a_slow_statement_ends_despite(hindrance: &str) {
+    let server = Postgres::new(&["fsync=off"]).await.unwrap();
+    let roles = "CREATE ROLE owner; CREATE ROLE app LOGIN IN ROLE owner; GRANT ALL ON SCHEMA public TO owner;
+        ALTER ROLE app SET role = owner";
+    server.run(roles).unwrap();
+    let database = database_at(&server.url().replace("postgres@", "app@"));
+    database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), 1, 0, 0).await.unwrap();
+    let cursor = database.cursor(0).await.unwrap();
+    let slow = "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(13); RETURN NULL; END';
+        CREATE TRIGGER slow AFTER UPDATE ON readers EXECUTE FUNCTION slow()";
+    server.run(&format!("{slow}; {hindrance}")).unwrap();
+    let appended = database.append(0, (&cursor, &cursor), Vec::new(), 0).await;
+    assert_eq!(appended.expect(hindrance), Appended::Done { backlog: 0 });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_cannot_be_inspected_is_not_taken_for_dead() {
+    tokio::join!(
+        a_slow_statement_ends_despite(""),
+        a_slow_statement_ends_despite("REVOKE SELECT ON pg_stat_activity FROM PUBLIC"),
+        a_slow_statement_ends_despite("ALTER ROLE app CONNECTION LIMIT 1"),
+        a_slow_statement_ends_despite("ALTER ROLE app NOLOGIN"),
+    );
 }
 
 /// Through a pooler of transactions, two sessions have the same backend.

@@ -43,7 +43,7 @@ pub use queues::Event;
 pub use records::{Record, Start};
 pub use rewind::Rewind;
 pub use rounds::{Delivery, Health, Outcome, Retry, Round};
-pub use snapshot::{Page, Snapshot, Standing};
+pub use snapshot::{Listed, Page, Snapshot, Standing};
 
 /// Among how many SQLite files a folder divides the owners, since each has only one writer. Stored folders depend on it.
 pub const FILES_IN_FOLDER: u32 = 4;

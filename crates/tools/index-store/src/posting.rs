@@ -165,6 +165,14 @@ impl Position {
         Self { timestamp_us, prefix: u32::MAX }
     }
 
+    /// No position lies between that one and this.
+    pub fn previous(self) -> Self {
+        match self.prefix.checked_sub(1) {
+            Some(prefix) => Self { prefix, ..self },
+            None => Self::end_of(self.timestamp_us.saturating_sub(1)),
+        }
+    }
+
     /// The key of this position among those that begin with `head`.
     pub(crate) fn key(self, head: &[u8]) -> Vec<u8> {
         [head, &self.timestamp_us.to_be_bytes(), &self.prefix.to_be_bytes()].concat()

@@ -11,6 +11,10 @@ use crate::settle::{settled, totals_at};
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Account, Database, Entry, Position, State, Totals, coins};
 
+/// A page's postings take at most this much as they are stored, and under twelve times as much in JSON.
+const PAGE_BYTES: u64 = 512 << 10;
+/// A larger posting is fetched only once it is known to fit in the page.
+const NARROW_BYTES: u64 = 1 << 10;
 const ENTRIES_AT_ONCE: u32 = 1_000;
 /// An earlier list of coins is worked out from at most this many later changes.
 const MOST_CHANGES: usize = 100_000;
@@ -39,7 +43,14 @@ pub struct Page {
     pub within: (Position, Position),
     pub reference: Option<Vec<u8>>,
     pub is_newest_first: bool,
+    /// A page of large payments has fewer.
     pub limit: u32,
+}
+
+pub struct Listed {
+    pub entries: Vec<Entry>,
+    /// The last one's position, if more follow it.
+    pub more_after: Option<Position>,
 }
 
 impl Database {
@@ -89,20 +100,39 @@ impl Snapshot<'_> {
         Ok(accounts.into_iter().filter_map(|it| Some((it, *totals.get(&it)?))).collect())
     }
 
-    pub async fn entries(&mut self, page: &Page) -> Result<Vec<Entry>> {
+    /// It gives at least one entry, if there is any.
+    pub async fn entries(&mut self, page: &Page) -> Result<Listed> {
         let (column, head) = match &page.reference {
             Some(reference) => ("label", self.account.label_head(reference)),
             None => ("key", self.account.head(ENTRY)),
         };
         let order = if page.is_newest_first { "DESC" } else { "ASC" };
         let sql = format!(
-            "SELECT posting, totals FROM keyed_entries WHERE {column} > $1 AND {column} <= $2
-            ORDER BY {column} {order} LIMIT $3"
+            "SELECT CASE WHEN length(posting) <= $4 THEN posting END, totals, CAST(length(posting) AS bigint)
+            FROM keyed_entries WHERE {column} > $1 AND {column} <= $2 ORDER BY {column} {order} LIMIT $3"
         );
         let after = page.within.0.max(Position::end_of(self.state.start_us));
-        let rows =
-            self.transaction.run(&sql, row![after.key(&head), page.within.1.key(&head), page.limit]).await?;
-        rows.iter().map(|row| Ok(Entry { posting: row[0].decode()?, after: row[1].decode()? })).collect()
+        let given =
+            |count: u64, most_bytes: u64| row![after.key(&head), page.within.1.key(&head), count, most_bytes];
+        let mut rows = self.transaction.run(&sql, given(u64::from(page.limit) + 1, NARROW_BYTES)).await?;
+        let mut bytes = 0;
+        let fitting = rows.iter().take(page.limit as usize).take_while(|row| {
+            let is_first = bytes == 0;
+            bytes += row[2].number();
+            is_first || bytes <= PAGE_BYTES
+        });
+        let count = fitting.count();
+        let has_more = count < rows.len();
+        rows.truncate(count);
+        if rows.iter().any(|row| row[0] == Value::Null) {
+            rows = self.transaction.run(&sql, given(count as u64, u64::MAX)).await?;
+        }
+        let entries = rows.iter().map(|row| Ok(Entry { posting: row[0].decode()?, after: row[1].decode()? }));
+        let entries = entries.collect::<Result<Vec<_>>>()?;
+        Ok(Listed {
+            more_after: entries.last().filter(|_| has_more).map(|it| it.posting.position()),
+            entries,
+        })
     }
 
     /// The unspent coins, largest first, that come after `last`.
@@ -124,7 +154,7 @@ impl Snapshot<'_> {
         let within = (Position::end_of(time_us), Position::end_of(self.complete_until_us));
         let mut page = Page { within, reference: None, is_newest_first: false, limit: ENTRIES_AT_ONCE };
         let (mut made, mut spent) = (HashSet::new(), HashSet::new());
-        while let entries @ [.., latest] = &self.entries(&page).await?[..] {
+        while let entries @ [.., latest] = &self.entries(&page).await?.entries[..] {
             for Entry { posting, .. } in entries {
                 made.extend(posting.made());
                 spent.extend(posting.spent());

@@ -20,6 +20,33 @@ async fn a_shop_sees_its_money_in_two_postgres_servers() {
     a_shop_sees_its_money(&cluster, &index).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_of_large_payments_are_short_and_leave_none_out() {
+    let (cluster, server) = tokio::join!(small_cluster(), Postgres::new(&["fsync=off"]));
+    let (server, owner) = (server.unwrap(), cluster.alice.public());
+    // The amounts are as long as they can be, and small payments lie between the large ones.
+    for outputs in [2048, 1].repeat(30) {
+        mint(&cluster, &cluster.alice, &vec![u64::MAX / 2048; outputs], b"wide").await;
+    }
+    for (number, databases) in [(0, sqlite(&cluster, "index")), (1, vec![server.url()])] {
+        let index = index_on(&cluster, number, &databases, &[]);
+        assert_eq!(balance(&index, owner).await, 30 * 2049 * i128::from(u64::MAX / 2048));
+        let all = assert_statement_adds_up(&index, owner, "").await;
+        assert_eq!(all.len(), 60);
+        for rest in
+            ["payments?limit=1000", "payments?order=oldest", "payments?reference=wide", "statement?limit=99"]
+        {
+            let first = index.api.get(owner, rest).await.unwrap();
+            assert!(first["next_cursor"].is_string() && first.to_string().len() < 6 << 20, "{rest}");
+            let mut listed = index.api.pages(owner, rest, "payments").await.unwrap();
+            if !rest.contains("oldest") && rest.starts_with("payments") {
+                listed.reverse();
+            }
+            assert!(listed == all, "{rest}");
+        }
+    }
+}
+
 async fn a_shop_sees_its_money(cluster: &TestCluster, index: &IndexProcess) {
     let (api, shop_key) = (&index.api, new_key());
     let (alice, shop) = (cluster.alice.public(), shop_key.public());

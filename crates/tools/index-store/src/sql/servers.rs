@@ -1,7 +1,8 @@
 //! Reaching the PostgreSQL server that a URL means, and noticing that it has stopped.
 //!
 //! A statement may rightly take hours, and a frozen server's kernel still answers TCP. So no fixed limit will do. While a
-//! statement waits, a new connection asks whether the server is still working on it.
+//! statement waits, a new connection asks whether the server is still working on it. A server that refuses to say is alive, so the
+//! statement goes on.
 
 use std::net::IpAddr;
 use std::pin::pin;
@@ -37,6 +38,10 @@ pub(super) struct Session {
     pub client: Client,
     /// The server's process for it.
     backend: u32,
+    /// Which of the URL's hosts it is at.
+    host: usize,
+    /// When that server started, in Unix seconds. Another may take over its address.
+    started_s: u32,
     socket: AbortHandle,
 }
 
@@ -77,7 +82,7 @@ impl Servers {
         loop {
             let check = async {
                 sleep(DOUBT_AFTER).await;
-                Box::pin(self.check_busy(session.backend)).await
+                Box::pin(self.check_busy(session)).await
             };
             tokio::select! {
                 biased;
@@ -90,15 +95,29 @@ impl Servers {
         }
     }
 
-    async fn check_busy(&self, backend: u32) -> Result<()> {
-        let other = self.connect_to_any(false).await?;
-        let sql =
-            format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {backend} AND state NOT LIKE 'idle%'");
-        ensure!(
-            timeout(HOST_WITHIN, number(&other.client, &sql)).await?? > 0,
-            "the server is not working on the statement"
+    async fn check_busy(&self, session: &Session) -> Result<()> {
+        match self.inspect(session).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(anyhow!("the server is not working on the statement")),
+            Err(error) if is_refusal(&error) => Ok(()),
+            Err(error) => {
+                self.pass_over(session.host);
+                Err(error)
+            }
+        }
+    }
+
+    /// Whether the session's backend may be at work. Only its own host is asked, since another's refusal would say nothing.
+    async fn inspect(&self, session: &Session) -> Result<bool> {
+        let other =
+            timeout(HOST_WITHIN, self.connect_to(session.host, false)).await.context("cannot connect")??;
+        // A role to which the login has switched may not see the state of the login's sessions.
+        let sql = format!(
+            "SET LOCAL ROLE NONE; SELECT count(*) FROM pg_stat_activity WHERE pid = {} AND coalesce(state, '') NOT LIKE 'idle%'",
+            session.backend
         );
-        Ok(())
+        Ok(other.started_s == session.started_s
+            && timeout(HOST_WITHIN, number(&other.client, &sql)).await?? > 0)
     }
 
     /// A pooler of transactions lends one backend to several sessions, which would lose their settings and statements.
@@ -127,9 +146,13 @@ impl Servers {
                 Err(cause) => error = cause,
             }
             // The caller may give up before the next host has answered.
-            _ = self.first.compare_exchange(number, (number + 1) % count, Relaxed, Relaxed);
+            self.pass_over(number);
         }
         Err(error)
+    }
+
+    fn pass_over(&self, host: usize) {
+        _ = self.first.compare_exchange(host, (host + 1) % self.configs.len(), Relaxed, Relaxed);
     }
 
     async fn connect_to(&self, number: usize, writes: bool) -> Result<Session> {
@@ -138,14 +161,31 @@ impl Servers {
             config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         }
         let (client, socket) = config.connect(self.tls.clone()).await?;
-        let mut session = Session { client, backend: 0, socket: tokio::spawn(socket).abort_handle() };
-        session.backend = backend_of(&session.client).await?;
+        let mut session = Session {
+            client,
+            backend: 0,
+            host: number,
+            started_s: 0,
+            socket: tokio::spawn(socket).abort_handle(),
+        };
+        (session.backend, session.started_s) =
+            tokio::try_join!(backend_of(&session.client), start_of(&session.client))?;
         Ok(session)
     }
 }
 
 async fn backend_of(client: &Client) -> Result<u32> {
     number(client, "SELECT pg_backend_pid()").await
+}
+
+async fn start_of(client: &Client) -> Result<u32> {
+    number(client, "SELECT extract(epoch FROM pg_postmaster_start_time())::bigint").await
+}
+
+/// Whether a running server has said no. Class 08 is also a pooler's word that it has lost the server, and 57P is a shutdown.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    code.is_some_and(|it| !["08", "57P"].iter().any(|class| it.code().starts_with(class)))
 }
 
 /// It prepares no statement, so it works through any pooler.

@@ -4,7 +4,7 @@ use axum::{Json, http::StatusCode};
 use serde::{Deserialize, Serialize};
 use tollgate_api::ApiError;
 use tollgate_export::show_time;
-use tollgate_index_store::{Page, Position, Snapshot, Standing};
+use tollgate_index_store::{Listed, Page, Position, Snapshot, Standing};
 use tollgate_payment::{Address, Amount, Asset, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
@@ -223,7 +223,7 @@ async fn enough(snapshot: &mut Snapshot<'_>, amount: u64) -> anyhow::Result<Vec<
 }
 
 /// Cuts a list that was read with one item too many. Returns its last item if another page follows.
-pub(super) fn last_before_more<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> {
+fn last_before_more<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> {
     let has_more = items.len() > limit as usize;
     items.truncate(limit as usize);
     items.last().filter(|_| has_more)
@@ -249,7 +249,7 @@ pub(super) struct PaymentsQuery {
     to: Option<Time>,
     /// Which come first: `newest` unless given.
     order: Option<Order>,
-    /// 100 unless given, and at most 1,000.
+    /// 100 unless given, and at most 1,000. A page of large payments has fewer, so go by `next_cursor`.
     limit: Option<u32>,
     /// The last page's `next_cursor`.
     cursor: Option<String>,
@@ -305,12 +305,11 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
         if let Some((timestamp_us, prefix)) = pages.place() {
             *if is_newest_first { &mut within.1 } else { &mut within.0 } = Position { timestamp_us, prefix };
         }
-        let page = Page { within, reference: reference.clone(), is_newest_first, limit: limit + 1 };
-        let entries = snapshot.entries(&page).await.map_err(database_failed)?;
+        let page = Page { within, reference: reference.clone(), is_newest_first, limit };
+        let Listed { entries, more_after } = snapshot.entries(&page).await.map_err(database_failed)?;
         // A page includes its upper end, and not its lower one.
-        let edge =
-            entries.get(limit as usize - 1..=limit as usize).map(|pair| &pair[usize::from(is_newest_first)]);
-        let place = edge.map(|it| (it.posting.timestamp_us, it.posting.id.prefix()));
+        let edge = more_after.map(|last| if is_newest_first { last.previous() } else { last });
+        let place = edge.map(|it| (it.timestamp_us, it.prefix));
         let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
         let complete = finish(snapshot, complete_us).await?;
         if entries.is_empty() && query.wait_for_match == Some(true) && until_us > complete_us {
@@ -328,7 +327,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
             caller.judge().await?;
         }
         let show = |entry| Payment::listed(entry, query.with_spent == Some(true));
-        let payments = entries.iter().take(limit as usize).map(show).collect();
+        let payments = entries.iter().map(show).collect();
         return Ok(Json(Payments {
             asset: query.asset,
             payments,

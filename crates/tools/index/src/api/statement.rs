@@ -9,13 +9,13 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tollgate_api::{AnonymousConnection, ApiError};
 use tollgate_export::show_time;
-use tollgate_index_store::{Entry, Page, Position, Totals};
+use tollgate_index_store::{Entry, Listed, Page, Position, Totals};
 use tollgate_payment::{Address, Asset};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
 use super::cursor::{Pages, restored};
-use super::money::{finish, last_before_more};
+use super::money::finish;
 use super::replies::{Complete, Number, Payment};
 use super::request::{MAX_LIMIT, Query, Time, known, page_size, period};
 use super::waiting::WaitFor;
@@ -40,7 +40,7 @@ pub(super) struct StatementQuery {
     /// It ends just before this one. If that has yet to come, it ends at `complete_until`.
     #[param(value_type = Option<String>)]
     to: Option<Time>,
-    /// 100 unless given, and at most 1,000. CSV has no pages.
+    /// 100 unless given, and at most 1,000. A page of large payments has fewer, so go by `next_cursor`. CSV has no pages.
     limit: Option<u32>,
     /// The last page's `next_cursor`.
     cursor: Option<String>,
@@ -230,16 +230,15 @@ impl StatementQuery {
             within: (after, Position::end_of(until_us)),
             reference: None,
             is_newest_first: false,
-            limit: limit + 1,
+            limit,
         };
         let opening = snapshot.totals(after_us).await.map_err(database_failed)?;
         let closing = snapshot.totals(until_us).await.map_err(database_failed)?;
         if place.is_some_and(|it| it.3 != closing) {
             return Err(restored());
         }
-        let mut entries = snapshot.entries(&page).await.map_err(database_failed)?;
-        let last = last_before_more(&mut entries, limit).map(|it| it.posting.position());
-        let place = last.map(|it| (until_us, it.timestamp_us, it.prefix, closing));
+        let Listed { entries, more_after } = snapshot.entries(&page).await.map_err(database_failed)?;
+        let place = more_after.map(|it| (until_us, it.timestamp_us, it.prefix, closing));
         let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
         Ok(Sheet {
             period_us: (after_us, until_us),
