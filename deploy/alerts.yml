@@ -1,5 +1,5 @@
-# Prometheus alert rules, for the jobs `tollgate` and `tollgate-witness`. Each has an entry in docs/runbook.md.
-# `critical` means that payments are failing or soon will; `warning` can wait for the morning.
+# Prometheus alert rules, for the jobs `tollgate`, `tollgate-witness` and `tollgate-index`. Each has an entry in docs/runbook.md.
+# `critical` means that payments are failing or soon will, or that merchants cannot see them; `warning` can wait for the morning.
 
 groups:
   - name: payments
@@ -215,3 +215,50 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
+  # None of these fires in a deployment that has no index.
+  - name: index
+    rules:
+      - alert: TollgateIndexUnavailable
+        expr: max(up{job="tollgate-index"}) == 0 or max(tollgate_index_ready) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No process of the index is ready, so balances, transfers and wallets are failing.
+
+      - alert: TollgateIndexDatabaseDown
+        expr: max by (database) (tollgate_index_database_up) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Database {{ $labels.database }} of the index answers no process, so its owners are not served."
+
+      - alert: TollgateIndexBehind
+        expr: min by (database) (tollgate_index_lag_seconds) > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Database {{ $labels.database }} of the index is {{ $value | humanizeDuration }} behind."
+
+      - alert: TollgateIndexProcessDown
+        expr: up{job="tollgate-index"} == 0 or tollgate_index_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The index at {{ $labels.instance }} is down or not ready."
+
+      - alert: TollgateIndexRefusing
+        expr: |
+          sum by (instance) (rate(tollgate_index_responses_total{status="503"}[2m]))
+            / sum by (instance) (rate(tollgate_index_responses_total[2m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The index at {{ $labels.instance }} tells {{ $value | humanizePercentage }} of its requests to retry."
+
+      - alert: TollgateIndexTaskFailing
+        expr: rate(tollgate_index_failures_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The task {{ $labels.task }} of the index at {{ $labels.instance }} keeps failing."

@@ -24,3 +24,10 @@ scrape_configs:
       - { labels: { zone: east }, targets: ["east-w.example.com:7400"] }
       - { labels: { zone: west }, targets: ["west-w.example.com:7400"] }
       - { labels: { zone: north }, targets: ["north-w.example.com:7400"] }
+
+  # Each process of the index, at its --metrics-listen. Leave out ca_file if its certificate is from a public authority.
+  - job_name: tollgate-index
+    scheme: https
+    tls_config: { ca_file: ca.pem }
+    static_configs:
+      - targets: ["index.example.com:11401"]

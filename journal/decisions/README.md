@@ -192,6 +192,7 @@
 - [A shard that waits for a snapshot gets it at full speed](urgent-snapshots.md)
 - [Signature arithmetic of our own](vector-signatures.md)
 - [A wallet asks the index, and never reads the feed](wallet-asks-the-index.md)
+- [Watching the index](watching-the-index.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
 - [A turn's requests as one batch, and quiet Claims](whole-batches.md)
 - [Rivals that never finished on slow disks](withdrawn-claims.md)

@@ -156,6 +156,7 @@
 - [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
 - [Through PgBouncer's transaction mode, the index started and answered only 503](index-behind-a-pooler.md)
 - [An index that was built beside another missed changes of webhooks for an hour](index-beside-another-missed-changes.md)
+- [The index took a database that it could not inspect for a dead one](index-ended-slow-statements.md)
 - [The index hung after a failover from a frozen PostgreSQL server, and never tried a second host or address](index-hangs-after-a-failover.md)
 - [The index hung at its start, with two schemas or beside one hung database](index-hangs-at-its-start.md)
 - [The index's listener lacked the guards of a node's](index-listener-lacks-guards.md)
@@ -509,6 +510,7 @@
 - [A dump, a listing in no order or a new epoch could lose a webhook or its payments](webhooks-had-three-truths.md)
 - [A webhook that was newer than the backup of its database was lost with that database](webhooks-newer-than-their-backup.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
+- [An owner with very large payments could not read its history](wide-history-was-unreadable.md)
 - [A burst of wide sweeps took a node past its memory limit](wide-sweeps-fill-memory.md)
 - [`witness remove` failed at a node of 1.0.0, although it had removed the witness](witness-remove-at-an-old-node.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)

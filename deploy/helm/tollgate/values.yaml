@@ -30,6 +30,19 @@ exporter:
     requests: { cpu: 1, memory: 4Gi }
     limits: { memory: 4Gi }
 
+# It needs a Secret called RELEASE-index, with ca.pem, token, index.pem and index.key, and has the host RELEASE-index.NAMESPACE.svc.
+index:
+  enabled: false
+  # A Secret with TOLLGATE_INDEX_DATABASES, for PostgreSQL. Without one, the index keeps SQLite files on a volume.
+  databasesSecret: ""
+  storage: 100Gi
+  storageClass: ""
+  # Further flags, such as [--allow-origin, "https://pay-east-1.default.svc:7400"].
+  args: []
+  resources:
+    requests: { cpu: 4, memory: 8Gi }
+    limits: { memory: 8Gi }
+
 archive:
   # For S3: a service account that has a role, or a Secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
   serviceAccount: ""

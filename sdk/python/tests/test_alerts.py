@@ -35,6 +35,60 @@ def full(*nodes: int) -> dict[str, str]:
 def test_an_alert_is_critical_only_if_payments_fail_for_everybody(
     series: dict[str, str], critical: str | None, warning: str | None, tmp_path: Path
 ) -> None:
+    assert_firing(series, critical, warning, "3m", tmp_path)
+
+
+def index(*ready: int | None) -> dict[str, str]:
+    """A process that is `None` gives no metrics."""
+    series = {}
+    for number, it in enumerate(ready):
+        labels = f'{{job="tollgate-index", instance="{number}"}}'
+        series[f"up{labels}"] = f"{int(it is not None)}x40"
+        if it is not None:
+            series[f"tollgate_index_ready{labels}"] = f"{it}x40"
+    return series
+
+
+def of_database(name: str, *values: int) -> dict[str, str]:
+    """What each process says of one database."""
+    return {
+        f'tollgate_index_{name}{{database="2", instance="{n}"}}': f"{it}x40" for n, it in enumerate(values)
+    }
+
+
+def answers(served: int, refused: int) -> dict[str, str]:
+    counts = {200: served, 503: refused}
+    return {f'tollgate_index_responses_total{{status="{key}"}}': f"0+{it}x40" for key, it in counts.items()}
+
+
+@pytest.mark.parametrize(
+    ("series", "critical", "warning"),
+    [
+        ({}, None, None),
+        (index(1, 1) | of_database("lag_seconds", 6, 6) | answers(99, 1), None, None),
+        (index(1, None), None, "TollgateIndexProcessDown"),
+        (index(1, 0), None, "TollgateIndexProcessDown"),
+        (index(None, None), "TollgateIndexUnavailable", "TollgateIndexProcessDown"),
+        (index(None, 0), "TollgateIndexUnavailable", "TollgateIndexProcessDown"),
+        (of_database("database_up", 0, 0), "TollgateIndexDatabaseDown", None),
+        (of_database("database_up", 0, 1) | answers(3, 1), None, "TollgateIndexRefusing"),
+        (of_database("lag_seconds", 90, 91), "TollgateIndexBehind", None),
+        # One process's clock is ahead.
+        (of_database("lag_seconds", 90, 2), None, None),
+        ({'tollgate_index_failures_total{task="settle"}': "0+3x40"}, None, "TollgateIndexTaskFailing"),
+        # It has recovered.
+        ({'tollgate_index_failures_total{task="settle"}': "0+3x4 12x36"}, None, None),
+    ],
+)
+def test_an_alert_of_the_index_is_critical_only_if_no_process_can_serve_some_owners(
+    series: dict[str, str], critical: str | None, warning: str | None, tmp_path: Path
+) -> None:
+    assert_firing(series | {'up{job="tollgate"}': "1x40"}, critical, warning, "8m", tmp_path)
+
+
+def assert_firing(
+    series: dict[str, str], critical: str | None, warning: str | None, after: str, tmp_path: Path
+) -> None:
     firing = [
         {"labels": f'{{alertname="{name}", severity="{severity}"}}', "value": 1}
         for name, severity in [(critical, "critical"), (warning, "warning")]
@@ -44,7 +98,7 @@ def test_an_alert_is_critical_only_if_payments_fail_for_everybody(
     test = {
         "interval": "15s",
         "input_series": [{"series": name, "values": values} for name, values in series.items()],
-        "promql_expr_test": [{"expr": query, "eval_time": "3m", "exp_samples": firing}],
+        "promql_expr_test": [{"expr": query, "eval_time": after, "exp_samples": firing}],
     }
     suite = {"rule_files": [str(ROOT / "deploy/alerts.yml")], "evaluation_interval": "15s", "tests": [test]}
     (tmp_path / "test.yml").write_text(json.dumps(suite))

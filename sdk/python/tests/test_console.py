@@ -131,6 +131,16 @@ def test_an_address_links_to_its_payments_and_those_to_their_coins(page: Page, c
     expect(found).to_contain_text(f"{payer.address}balance{coin.amount - 1250:,}")
 
 
+def test_the_header_says_whether_the_index_is_current(page: Page, cluster: Cluster) -> None:
+    open_as_admin(page, cluster)
+    expect(page.locator("#index")).to_have_text("Index: current")
+    old = {"complete_until": "2020-01-01T00:00:00Z", "complete_until_us": "1577836800000000"}
+    page.route("**/v1/index", lambda it: it.fulfill(json=old, headers={"Access-Control-Allow-Origin": "*"}))
+    expect(page.locator("#index")).to_have_text("Index: behind")
+    page.route("**/v1/index", lambda it: it.abort())
+    expect(page.locator("#index")).to_have_text("Index: unavailable")
+
+
 def test_the_money_supply_and_the_archives_health(page: Page) -> None:
     with up() as cluster, cluster.client() as client:
         coins = cluster.mint(ALICE, 2**64 - 1) + cluster.mint(ALICE, 700, 5)

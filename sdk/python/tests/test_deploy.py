@@ -34,12 +34,13 @@ def test_every_metric_and_label_that_an_alert_or_the_dashboard_names_exists(clus
         ).text
         for endpoint in [*cluster.endpoints, f"{host}:{int(port) + WITNESS_PORTS}"]
     )
-    dashboard = "\n".join(QUERIES)
+    # test_chart.py checks those of the index.
+    dashboard = "\n".join(it for it in QUERIES if "tollgate_index_" not in it)
     for selector in re.findall(r'\w+="\w+"', dashboard):
         assert selector in page
     for label in set(", ".join(re.findall(r"by \((.*?)\)", dashboard)).split(", ")):
         assert f'{label}="' in page
-    named = set(re.findall(r"tollgate_\w+", RULES + dashboard))
+    named = set(re.findall(r"tollgate_(?!index_)\w+", RULES + dashboard))
     assert named and named <= set(re.findall(r"^tollgate_\w+", page, re.MULTILINE))
     for selector in re.findall(r'phase="\w+"', RULES):
         assert selector in page

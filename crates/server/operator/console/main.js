@@ -1,7 +1,7 @@
 // Asks for the cluster's status again and again, and shows it. The directory has heard from every node,
 // so one request is enough however large the cluster is. While the directory is silent, this node asks the others itself.
 
-import { Denied, get, token } from "./api.js";
+import { Denied, get, getFromIndex, token } from "./api.js";
 import { Chart } from "./chart.js";
 import { $, counted, make, millis, short, sum, whole, words } from "./dom.js";
 import { lookUp, show } from "./lookup.js";
@@ -11,6 +11,8 @@ import { countSupply } from "./supply.js";
 const ALARMS_SHOWN_OF_A_KIND = 3;
 /** Longer than an election. The node itself waits much longer for the directory. */
 const LATE_AFTER_MS = 3000;
+const INDEX_EVERY_MS = 5000;
+const INDEX_BEHIND_AFTER_S = 60;
 /** These stop payments. The others only leave less to spare. */
 const GRAVE = ["no_witness_quorum", "awaiting_witnesses", "two_histories", "no_leader"];
 /** The worst comes first. */
@@ -44,6 +46,22 @@ async function watch() {
     // A large cluster's status is more work for the directory.
     await new Promise((resume) => setTimeout(resume, 1000 + 2 * latest.nodes.length));
   }
+}
+
+/** The index is no part of the cluster's status, so it is asked itself. */
+async function watchIndex() {
+  // A node that is starting does not say yet whether there is one.
+  while ((await get("/console/index-url").catch(() => true)) !== null) {
+    const [state, title] = await getFromIndex("/v1/index").then(describeIndex, ({ message }) => ["unavailable", message]);
+    Object.assign($("#index"), { textContent: `Index: ${state}`, title, hidden: false });
+    await new Promise((resume) => setTimeout(resume, INDEX_EVERY_MS));
+  }
+  $("#index").hidden = true;
+}
+
+function describeIndex({ complete_until, complete_until_us }) {
+  const isBehind = Date.now() / 1e3 - complete_until_us / 1e6 > INDEX_BEHIND_AFTER_S;
+  return [isBehind ? "behind" : "current", `It is complete until ${complete_until}`];
 }
 
 /** Shows nothing if the `status` that is still awaited comes first. */
@@ -159,3 +177,4 @@ $("#supply").onclick = async ({ target }) => {
 };
 
 watch();
+watchIndex();

@@ -4,6 +4,7 @@
 //! number of processes may run, and any may be killed. `docs/balances.md` describes the API, and how to run it.
 
 mod api;
+mod meters;
 mod opening;
 mod present;
 mod reader;
@@ -25,6 +26,7 @@ use tollgate_client::{Client, Endpoint, Error};
 use tollgate_index_store::{Database, Layout};
 use tollgate_payment::LedgerId;
 
+use crate::meters::{Meters, Task};
 pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
@@ -50,6 +52,7 @@ struct Index {
     clock: Clock,
     guard: Guard,
     log: Log,
+    meters: Meters,
 }
 
 /// Returns at SIGTERM or SIGINT, or if the index cannot go on. `export` is called only if a database is empty.
@@ -80,6 +83,7 @@ pub async fn run(
         clock: Clock::new(client.clone()),
         client,
         guard: Guard::new(settings.allow_webhooks_to.clone()),
+        meters: Meters::new(),
     });
     let mut tasks = JoinSet::new();
     if !settings.api_only {
@@ -129,6 +133,7 @@ async fn settle(index: Arc<Index>, database: usize, partition: u32) -> Result<()
             Ok(true) => {}
             Ok(false) => sleep(POLL_EVERY).await,
             Err(error) => {
+                index.meters.note_failure(Task::Settle);
                 tracing::warn!("cannot settle partition {partition} of {}: {error:#}", name(database));
                 sleep(RETRY_AFTER).await;
             }

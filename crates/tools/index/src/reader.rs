@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_client::feed::{Accepted, FeedCursor, FeedError, FeedReader, OwnerFilter};
 use tollgate_index_store::{Appended, Layout, Misfit, Posting, Rewind, complete_time};
 
+use crate::meters::Task;
 use crate::opening::{Unusable, within_time};
 use crate::{Index, POLL_EVERY, RETRY_AFTER, now_us, opening};
 
@@ -84,7 +85,7 @@ pub(crate) async fn run(index: Arc<Index>, reader: u32) -> Result<()> {
             common.retain(|it| *it != number);
             apart.spawn(catch_up(index.clone(), reader, number, common_us.clone()));
         }
-        pause_after(reader, error).await?;
+        pause_after(&index, reader, error).await?;
     }
 }
 
@@ -95,16 +96,17 @@ async fn catch_up(index: Arc<Index>, reader: u32, number: usize, common_us: Arc<
         match session(&index, reader, Company::Apart(number, &common_us)).await {
             Ok(Ending::CaughtUp) => return Ok(number),
             Ok(Ending::Surprise) => {}
-            Err(error) => pause_after(reader, error).await?,
+            Err(error) => pause_after(&index, reader, error).await?,
         }
     }
 }
 
 /// Passes on the errors that no further session could mend.
-async fn pause_after(reader: u32, error: anyhow::Error) -> Result<()> {
+async fn pause_after(index: &Index, reader: u32, error: anyhow::Error) -> Result<()> {
     if error.is::<Misfit>() || error.is::<FeedError>() {
         return Err(error);
     }
+    index.meters.note_failure(Task::Read);
     tracing::warn!("reader {reader}: {error:#}");
     sleep(RETRY_AFTER / 4).await;
     Ok(())
@@ -303,6 +305,7 @@ async fn write(
         (number, within_time(number, append))
     });
     let outcomes = together(appends.collect(), WRITE_LAG + LAG_PER_PAYMENT * payments.len() as u32).await?;
+    index.meters.payments_read.inc_by(payments.len() as u64);
     index.clock.hurry_past(payments.iter().map(|it| it.timestamp).max().unwrap_or(0));
     if outcomes.iter().any(|it| matches!(it, Appended::Done { backlog } if *backlog > MOST_BACKLOG)) {
         sleep(RETRY_AFTER).await;

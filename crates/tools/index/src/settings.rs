@@ -30,6 +30,9 @@ pub struct Settings {
     /// Where to serve the API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:11400")]
     pub(crate) listen: SocketAddr,
+    /// Where to serve /metrics, with the API's certificate and to anybody who can connect [default: nowhere]
+    #[arg(long, value_name = "ADDRESS")]
+    pub(crate) metrics_listen: Option<SocketAddr>,
     /// The API's certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub(crate) tls_certificate: Option<PathBuf>,

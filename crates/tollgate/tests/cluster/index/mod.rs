@@ -9,6 +9,7 @@ mod listener;
 mod moments;
 mod money;
 mod outages;
+mod probes;
 mod running;
 pub mod transfers;
 mod webhooks;

@@ -1,5 +1,6 @@
-//! The API's socket, which is served by the nodes' own server and so has their limits.
+//! The index's sockets, which are served by the nodes' own server and so have their limits.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ const LAST_RESPONSE_WITHIN: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Listener {
     socket: std::net::TcpListener,
+    metrics: Option<std::net::TcpListener>,
     certificate: Option<RenewableCertificate>,
     limits: Limits,
 }
@@ -44,19 +46,37 @@ impl Listener {
             // All clients have the address of the proxy, or of this machine.
             limits.connections_per_address = CONNECTIONS;
         }
-        let socket =
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { socket: socket.into_std()?, certificate, limits })
+        let metrics = match settings.metrics_listen {
+            Some(address) => Some(listen_on(address).await?),
+            None => None,
+        };
+        Ok(Self { socket: listen_on(address).await?, metrics, certificate, limits })
     }
 
-    pub(super) async fn serve(self, tokens: Arc<Tokens>, routes: Router) -> Result<()> {
+    pub(super) async fn serve(self, tokens: Arc<Tokens>, routes: Router, metrics: Router) -> Result<()> {
         tracing::info!("serving on {}", self.socket.local_addr()?);
-        let mut server = ApiServer::new(tokens).without_payments().routes(routes).limits(self.limits);
-        if let Some(certificate) = self.certificate {
-            server = server.tls(certificate.server_config());
+        let server = |routes| {
+            let server = ApiServer::new(tokens.clone()).without_payments().routes(routes);
+            match &self.certificate {
+                Some(certificate) => server.tls(certificate.server_config()),
+                None => server,
+            }
+        };
+        if let Some(certificate) = self.certificate.clone() {
             tokio::spawn(certificate.follow());
         }
-        server.serve(TcpListener::from_std(self.socket)?, std::future::pending()).await;
+        if let Some(socket) = self.metrics {
+            tokio::spawn(server(metrics).serve(TcpListener::from_std(socket)?, std::future::pending()));
+        }
+        server(routes)
+            .limits(self.limits)
+            .serve(TcpListener::from_std(self.socket)?, std::future::pending())
+            .await;
         Ok(())
     }
+}
+
+async fn listen_on(address: SocketAddr) -> Result<std::net::TcpListener> {
+    let socket = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    Ok(socket.into_std()?)
 }

@@ -7,6 +7,7 @@ mod hooks;
 mod listener;
 mod money;
 mod payer;
+mod probes;
 pub(crate) mod replies;
 mod request;
 mod statement;
@@ -15,7 +16,7 @@ mod transfers;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
@@ -34,6 +35,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::grants::Grants;
 pub(crate) use self::listener::Listener;
+use self::probes::Probes;
 use self::replies::Complete;
 use self::tokens::Tokens;
 use self::waiting::{MAX_TIMEOUT_S, Progress};
@@ -93,6 +95,14 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
     let progress = Vec::from_iter((0..index.databases.len()).map(|it| Progress::follow(index.clone(), it)));
     let client = Client::new(index.endpoints.clone())?.with_deadline(ASK_WITHIN);
     let tokens = Arc::new(Tokens::new(index.client.ledger().await?));
+    let api = Arc::new(Api {
+        lanes: Lanes::start(index.clone(), &client),
+        index: index.clone(),
+        client,
+        progress,
+        tokens: tokens.clone(),
+        grants: Grants::default(),
+    });
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_index))
         .routes(routes!(money::get_balance))
@@ -105,14 +115,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(transfers::make_transfers))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))
         .routes(routes!(hooks::remove_webhook))
-        .with_state(Arc::new(Api {
-            lanes: Lanes::start(index.clone(), &client),
-            index,
-            client,
-            progress,
-            tokens: tokens.clone(),
-            grants: Grants::default(),
-        }))
+        .with_state(api.clone())
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -124,8 +127,17 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", "this route takes another method")
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn_with_state(Arc::from(origins), around));
-    listener.serve(tokens, routes).await
+        .layer(from_fn_with_state(Arc::from(origins), around))
+        .layer(from_fn_with_state(index, measure));
+    let probes = Probes::start(api);
+    listener.serve(tokens, routes.merge(probes.routes()), probes.metrics()).await
+}
+
+async fn measure(State(index): State<Arc<Index>>, request: Request, next: Next) -> Response {
+    let (began, waits) = (Instant::now(), request.uri().query().is_some_and(|it| it.contains("wait_for")));
+    let response = next.run(request).await;
+    index.meters.note_response(response.status(), (!waits).then(|| began.elapsed()));
+    response
 }
 
 /// Bounds a request's time, and lets the pages of these origins read the answer.

@@ -12,6 +12,7 @@ use tollgate_client::{Client, Error};
 use tollgate_index_store::{Database, Reach, Record};
 
 use super::locker::{Locker, RECORDS_PER_ENTRY};
+use crate::meters::Task;
 use crate::opening::within_time;
 use crate::{Index, RETRY_AFTER, name, now_us};
 
@@ -138,6 +139,7 @@ pub(crate) async fn run(index: Arc<Index>, number: usize) -> Result<()> {
     loop {
         let step = index.log.step(number, &index.databases[number], &mut mend_at).await;
         if let Err(error) = &step {
+            index.meters.note_failure(Task::WebhookLog);
             tracing::warn!("{} cannot follow the log of webhooks: {error:#}", name(number));
         }
         if !matches!(step, Ok(true)) {

@@ -23,6 +23,7 @@ use tollgate_proto::v1::access::Level;
 pub(crate) use self::guard::Guard;
 pub(crate) use self::message::Body;
 use self::share::Share;
+use crate::meters::Task;
 use crate::{Index, POLL_EVERY, RETRY_AFTER, name, now_us};
 
 const CHECK_WITHIN: Duration = Duration::from_secs(3);
@@ -41,6 +42,7 @@ pub(crate) async fn run(index: Arc<Index>, database: usize) -> Result<()> {
         let (stamp, ends_by) = (followed.map(|it| it.stamp), Instant::now() + TURN_WITHIN);
         let outcome = turn(&index, database, &client, &mut shares, (stamp, ends_by)).await;
         if let Err(error) = &outcome {
+            index.meters.note_failure(Task::Webhooks);
             tracing::warn!("cannot send the webhooks of {}: {error:#}", name(database));
             sleep(RETRY_AFTER).await;
         }
@@ -60,6 +62,7 @@ pub(crate) async fn watch(index: Arc<Index>, number: usize) -> Result<()> {
             anyhow::Ok(())
         };
         if let Err(error) = step.await {
+            index.meters.note_failure(Task::Webhooks);
             tracing::warn!("cannot check the webhooks of {}: {error:#}", name(number));
         }
         sleep(RETRY_AFTER).await;
@@ -111,6 +114,7 @@ async fn send_round(index: &Index, client: &Client, round: &Round) -> Outcome {
         Err(error) => return retries::without_sending(round, error.to_string(), now_us()),
     };
     let sent = join_all(round.deliveries.iter().map(|it| send(client, url.clone(), round, it))).await;
+    sent.iter().for_each(|it| index.meters.note_delivery(it.is_ok()));
     let errors = sent.into_iter().map(|it| Some(it.err()?.root_cause().to_string()));
     retries::after_sending(round, errors.collect(), now_us())
 }
