@@ -7,7 +7,10 @@ import java.util.concurrent.TimeUnit;
 /** When a call must end. An interrupt ends it too, and stays set on the thread. */
 record Deadline(long nanoTime) {
   static Deadline after(Duration time) {
-    return new Deadline(System.nanoTime() + time.toNanos());
+    // A century is as good as for ever, and does not overflow.
+    return new Deadline(
+        System.nanoTime()
+            + Math.min(TimeUnit.NANOSECONDS.convert(time), TimeUnit.DAYS.toNanos(36_500)));
   }
 
   long nanosLeft() {

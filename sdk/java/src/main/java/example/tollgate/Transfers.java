@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Moves money between owners. Any number of threads and servers may repeat a call with its key, for
@@ -34,7 +35,7 @@ public final class Transfers {
     client = new Client(config);
     index = new Index(config);
     orders = new Transport(config, config.indexUrls(), Index.ANSWER_WITHIN);
-    patience = config.deadline().multipliedBy(2);
+    patience = Duration.ofNanos(TimeUnit.NANOSECONDS.convert(config.deadline())).multipliedBy(2);
   }
 
   /**

@@ -33,7 +33,7 @@ final class Transport {
   static final int MAX_OPEN_CALLS = 64;
   private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
   private static final Duration MAX_PAUSE = Duration.ofMillis(500);
-  private static final Pattern URL = Pattern.compile("(https?://[^/?#@]+)/?");
+  private static final Pattern URL = Pattern.compile("(https?://[^/?#@]+)/?(#.*)?");
 
   /** One try at a call, which is repeated if it throws. */
   interface Attempt<T> {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +180,17 @@ final class ClientTest {
             () -> transport.persist(Deadline.after(Duration.ofMinutes(2)), attempt));
     assertTrue(Thread.interrupted());
     assertEquals(refusal, failure.getCause());
+  }
+
+  @Test
+  void anEndpointMayNameItsZoneAndADeadlineMayBeForEver() throws Exception {
+    try (var node = MockServer.saying(MockServer.ledger(Instant.now().getEpochSecond()))) {
+      Config config =
+          Config.of(Map.of("TOLLGATE_ENDPOINTS", node.config().endpoints().get(0) + "#east"));
+      assertEquals(
+          Vectors.LEDGER.id(),
+          new Client(config.withDeadline(ChronoUnit.FOREVER.getDuration())).ledger().id());
+    }
   }
 
   @Test
