@@ -28,6 +28,7 @@
 - [On a very slow log, the dry run comes first](cautious-attempts.md)
 - [An independent check of team leaders and the new payment path](check-of-team-leaders.md)
 - [Judging what clients saw](checker.md)
+- [Checking annexes from outside](checking-annexes.md)
 - [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
 - [The outside check of the fixes since 1.0.0](checking-the-fixes-after-the-release.md)
