@@ -206,7 +206,9 @@ impl<'a> PlanningRound<'a> {
             reached("directory: replacing a silent replica");
             return self.best_move(group, goal, if short { &[] } else { &lost }, leading);
         }
-        if !self.is_healthy(group) {
+        // A missing replica cannot wait for an outage to end. After a rebuild, the lost nodes never come back.
+        let all_serve = group.voters().all(|node| self.cluster.is_serving(group, node));
+        if !all_serve || (self.cluster.has_outage && !short) {
             return None;
         }
         // Move the leadership first, so that the new leader sends the remaining snapshots and spares the old nodes when
