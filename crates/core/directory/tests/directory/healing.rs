@@ -129,6 +129,17 @@ fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
 }
 
 #[test]
+fn a_shard_that_is_short_of_a_voter_gets_one_during_an_outage() {
+    let mut model = SimulatedCluster::new(9);
+    model.stop(1);
+    model.stop(4);
+    assert_patient(&mut model, 120);
+    model.remove(1).unwrap();
+    model.run(120);
+    assert!(model.shards().all(|it| it.voters().len() == 3 && !it.voters().contains(&NodeId(1))));
+}
+
+#[test]
 fn a_node_that_returns_empty_replaces_itself_at_once() {
     let mut model = SimulatedCluster::new(6);
     model.stop(1);

@@ -55,7 +55,7 @@ fn the_spools_of_a_lane_share_its_memory() {
 }
 
 /// The pages on a node's disk, or on their way there, just after a start. All its payments are archived.
-fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
+fn pages_after_a_start(spools_bytes: Option<u64>, later_entries: u64) -> usize {
     let mut world = World::new(0, |rng| {
         let mut mix = Mix { zones: 3, ..Attack::SlowRivals.mix(rng) };
         mix.tuning.ledger.spool = SpoolLimits { page_bytes: PAGE_BYTES, memory_bytes: LANE_BYTES };
@@ -73,7 +73,7 @@ fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
     }
     // The disk learns of a commit only with the next entry.
     let trimmed = script.applied(SHARD);
-    script.wait_for("another entry", |script| script.applied(SHARD) > trimmed);
+    script.wait_for("another entry", |script| script.applied(SHARD) >= trimmed + later_entries);
     let server = script.server(node);
     script.world.crash(server);
     script.world.start(server);
@@ -83,6 +83,7 @@ fn pages_after_a_start(spools_bytes: Option<u64>) -> usize {
 
 #[test]
 fn a_start_writes_no_page_that_is_archived() {
-    assert_eq!(pages_after_a_start(None), 0);
-    assert_eq!(pages_after_a_start(Some(LANE_BYTES)), 0);
+    assert_eq!(pages_after_a_start(None, 0), 0);
+    assert!(pages_after_a_start(Some(LANE_BYTES), 0) <= 1, "only the last page may not be known as archived");
+    assert_eq!(pages_after_a_start(Some(LANE_BYTES), 1), 0);
 }

@@ -92,7 +92,7 @@ impl SimulatedShard {
             }
             ChangeKind::Drop(node) => {
                 self.remove(node);
-                work.drops += u32::from(learner != Some(node));
+                work.drops += 1;
             }
             ChangeKind::Lead(node) => {
                 assert!(self.voters().contains(&node), "{order:?} names no voter");
