@@ -130,9 +130,10 @@ fn with_nowhere_to_rebuild_nothing_is_dropped_until_a_node_joins() {
 
 #[test]
 fn a_shard_that_is_short_of_a_voter_gets_one_during_an_outage() {
-    let mut model = SimulatedCluster::new(9);
-    model.stop(1);
-    model.stop(4);
+    let mut model = SimulatedCluster::new(15);
+    for node in [1, 4, 7, 10] {
+        model.stop(node);
+    }
     assert_patient(&mut model, 120);
     model.remove(1).unwrap();
     model.run(120);
