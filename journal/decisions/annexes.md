@@ -55,7 +55,7 @@ Next, a node that was only frozen or cut off should turn clients away until it i
 
 ## What it costs
 
-- **A second lost disk costs more.** If the partner's disk is gone for good and the leader's follows before the copy ends, the ledger needs a restore, as before. But payments went on meanwhile, so the last ten seconds of them are not in the archive. `restore` does not read annexes, and reports them as lost.
+- **A second lost disk costs more.** If the partner's disk is gone for good and the leader's follows before the copy ends, the ledger needs a restore, as before. But payments went on meanwhile, so the last ten seconds of them are not in the archive. Salvage [needs a log that reaches the annex](checking-annexes.md#how-salvage-now-reads-an-annex), and the witnesses. Without either, the restore reports them as lost.
 - The replica writes each new entry twice, and the leader sends some twice.
 
 ## Wrong guesses

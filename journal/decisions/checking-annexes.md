@@ -9,8 +9,17 @@
 **A rebuilt shard got no second replica.** After `node rebuild`, new nodes joined under new names. The lost ones still counted as an outage, in which the planner gave a short group no replica (5339f17b).
 Every shard answered `no_majority` until the run ended, in three schedules of three. On the smallest of them, deabbc1e went on 5 s after the command.
 
-**Two disks of three did not save every ack.** The leader's disk was lost while an annex was in use, and the other two were salvaged. All 8 acks of that time were `maybe_lost` after the restore, since salvage reads no annex.
+**Two disks of three did not save every ack.** The leader's disk was lost while an annex was in use, and the other two were salvaged. All 8 acks of that time were `maybe_lost` after the restore, since salvage read no annex. [It does now.](#how-salvage-now-reads-an-annex)
 The plan did say that payments were missing. It took a link of 16 Mbit/s: in two tries on quicker ones, the log had caught up first.
+
+## How salvage now reads an annex
+
+Salvage stores a disk's annexes in `tails/`, unless that disk has the whole shard. If a log lacks a last mark, salvage walks back from the mark through all annexes, by each entry's hash, until it meets the log. It then applies those entries.
+So the marks still decide alone what was committed, and an annex of a history that lost is never on the way. Entries become payments only on a shard's state, so a disk that came before the annex must be salvaged again. `salvage` and `plan` both say so.
+
+The test in `disasters/disks.rs` moves a stopped node's logs into annexes, so that it races no copy. On the schedule that found the fault, with a real annex, all 8 acks came back once the first disk was salvaged again. Without that step all 8 were `maybe_lost`, and both commands asked for it. Each is one run.
+
+**Without witnesses an annex is still not used.** Its disk casts no vote, so no wrong payment gets in, but acks that only it has are lost. The election would have to count an annex's end as a vote, and a log with its loan as a candidate. We have not built that.
 
 ## The runs
 

@@ -143,6 +143,28 @@ impl Tails {
         self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
     }
 
+    /// Stores entries that a replica had ahead of its log, for the shard that begins at `first`. It may be repeated.
+    pub async fn write_annex(&self, first: u32, piece: &impl BorshSerialize) -> Result<()> {
+        let bytes = frame::encode(self.ledger, piece);
+        self.replace(&format!("{}/annexes/{first:010}-{}", self.folder, hash_of(&bytes)), bytes.into()).await
+    }
+
+    /// The name of each piece of an annex, with the first prefix of its shard.
+    pub async fn list_annexes(&self) -> Result<Vec<(String, u32)>> {
+        let placed = |name: String| number_of(&name).map(|first| (name, first));
+        Ok(self
+            .store
+            .list(&format!("{}/annexes", self.folder))
+            .await?
+            .into_iter()
+            .filter_map(placed)
+            .collect())
+    }
+
+    pub async fn read_annex<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
+        self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
+    }
+
     /// Notes a follower's cursor of the feed. Any that was ever noted stays true, so followers may overwrite each other's.
     pub async fn write_cursor(&self, cursor: &[u8]) -> Result<()> {
         self.replace(&cursor_name(self.ledger), frame::encode(self.ledger, &cursor).into()).await
@@ -191,6 +213,10 @@ fn cursor_name(ledger: LedgerId) -> String {
 }
 
 fn time_of(name: &str) -> Option<u64> {
+    number_of(name)
+}
+
+fn number_of<T: std::str::FromStr>(name: &str) -> Option<T> {
     name.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
 }
 

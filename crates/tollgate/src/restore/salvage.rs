@@ -59,6 +59,12 @@ pub async fn run(args: Args) -> Result<()> {
     disk.damaged
         .iter()
         .for_each(|group| println!("{group}  damaged, so another disk must have its payments"));
+    for group in disk.annexed() {
+        println!(
+            "{group}  stored an annex. Salvage the shard's other disks after this one, even if you have before, until one \
+             reaches its last payment"
+        );
+    }
     println!("Salvaged {}. Plan again once every surviving disk is salvaged.", data_dir.display());
     Ok(())
 }

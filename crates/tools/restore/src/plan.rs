@@ -92,6 +92,9 @@ pub struct Plan {
     /// The number of payments that are left out because too few of their shard's disks are salvaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unproved: Option<NonZeroU64>,
+    /// The number of shards that may lack payments, and of which a salvaged disk had an annex.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) annexed: Option<NonZeroU64>,
     /// The old cluster was started from a backup, so any payment of the epoch may be lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) went_back: bool,
@@ -141,6 +144,10 @@ impl Plan {
             watermark: if old.went_back { complete } else { complete.max(end.watermark) },
             missing: believes_marks.then(|| most_missing(end, &marks)),
         }));
+        let annexes = old.stored_annexes().await?;
+        let has_annex = |it: &&Stream| annexes.values().any(|&first| it.held.range.contains_prefix(first));
+        let annexed =
+            streams.iter().filter(|it| it.missing.is_some_and(|it| it > 0)).filter(has_annex).count();
         let times =
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
@@ -183,6 +190,7 @@ impl Plan {
             orders: orders.tally(),
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
+            annexed: NonZeroU64::new(annexed as u64),
             went_back: old.went_back,
         };
         if !choice.does_without_rotation {

@@ -28,6 +28,13 @@ impl fmt::Display for Plan {
                 "unproved  {unproved} payments are left out until most of their shard's disks are salvaged"
             )?;
         }
+        if let Some(shards) = self.annexed {
+            writeln!(
+                f,
+                "annexes   {shards} shards may have more payments in a salvaged annex. Salvage their other disks again, unless \
+                 you have since"
+            )?;
+        }
         let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
         writeln!(f, "dropped   {} payments{why}", survivors - carried)?;
         match self.streams.iter().map(|it| it.missing).sum::<Option<u64>>() {

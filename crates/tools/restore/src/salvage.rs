@@ -1,20 +1,24 @@
 //! Saving the payments that a surviving disk has, and the archive may lack. It reads a copy, and leaves the disk as it is.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_archive::{Accepted, LogEnd, Record, Tail, compute};
+use tollgate_archive::{Accepted, Finding, LogEnd, Record, Tail, compute};
 use tollgate_directory::Genesis;
 use tollgate_ledger::{LedgerTuning, Shard, SpoolStart};
 use tollgate_multiraft::disk::Disk;
-use tollgate_multiraft::{FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedShard};
+use tollgate_multiraft::{
+    AnnexPiece, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes, SalvagedShard,
+};
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::OldEpoch;
 use crate::election::Voter;
 use crate::progress::step;
+use crate::survivors::unreadable;
 
 /// What a disk had of one shard.
 pub struct Salvaged {
@@ -42,9 +46,15 @@ pub struct SalvagedDisk {
     pub damaged: Vec<GroupId>,
     /// Empty unless there are no marks.
     log_ends: Vec<LogEnd>,
+    annexes: Vec<AnnexPiece>,
 }
 
 impl SalvagedDisk {
+    /// The shards of which it has entries ahead of its log, which only the salvage of another disk can use.
+    pub fn annexed(&self) -> BTreeSet<GroupId> {
+        self.annexes.iter().map(|it| it.group).collect()
+    }
+
     /// How many further payments the shard's log has, which only its other disks can prove.
     pub fn unproved(&self, group: GroupId) -> usize {
         let ends = self.log_ends.iter().filter(|it| it.range.first == group.first());
@@ -76,21 +86,41 @@ impl OldEpoch {
         self.check_own(genesis)?;
         let copy = tempfile::Builder::new().prefix("tollgate-salvage-").tempdir_in(scratch);
         let copy = copy.with_context(|| format!("cannot write in {}", scratch.display()))?;
-        let (genesis, data_dir, path) = (genesis.clone(), data_dir.to_owned(), copy.path().to_owned());
+        let inputs = || (genesis.clone(), marks.clone(), copy.path().to_owned());
+        let (data_dir, first, second) = (data_dir.to_owned(), inputs(), inputs());
         let disk = compute(move || {
+            let (genesis, marks, path) = first;
             drop(step("Copying the disk", ""));
             for failure in tollgate_storage::copy(&data_dir, &path)? {
                 eprintln!("{failure}. Going on with what can be read");
             }
-            let mut disk = read_copy(&genesis, node, SalvageExtent::Proved(&marks), &path)?;
+            let mut disk =
+                read_copy(&genesis, node, SalvageExtent::Proved(&marks, &SalvagedAnnexes::default()), &path)?;
             if marks.is_empty() {
                 let whole = read_copy(&genesis, node, SalvageExtent::WholeLog, &path)?.shards;
                 disk.log_ends = whole.into_iter().filter_map(|it| disk.log_end(it)).collect();
             }
             anyhow::Ok(disk)
         });
-        let disk = disk.await?;
+        let mut disk = disk.await?;
+        let annexes =
+            if marks.is_empty() { SalvagedAnnexes::default() } else { self.annexes_for(&disk).await? };
+        if !annexes.is_empty() {
+            let (genesis, marks, path) = second;
+            disk = compute(move || read_copy(&genesis, node, SalvageExtent::Proved(&marks, &annexes), &path))
+                .await?;
+        }
+        // Only a mark can prove an annex, and a shard that is whole needs none.
+        let is_whole = |group| disk.shards.iter().any(|it| it.group == group && it.is_complete());
+        disk.annexes.retain(|it| marks.contains_key(&it.group) && !is_whole(it.group));
         let progress = step("Storing its payments", "files");
+        for piece in &disk.annexes {
+            for (name, tails) in self.names.iter().zip(self.tails()) {
+                let write = tails.write_annex(piece.group.first(), piece);
+                write.await.with_context(|| format!("cannot write to {name}"))?;
+            }
+            progress.inc(1);
+        }
         for tail in disk.shards.iter().flat_map(|it| &it.tails) {
             for (name, tails) in self.names.iter().zip(self.tails()) {
                 let write = tails.write(std::slice::from_ref(tail), u64::MAX);
@@ -105,6 +135,34 @@ impl OldEpoch {
             progress.inc(1);
         }
         Ok(disk)
+    }
+
+    /// The disk's own annexes and those in the stores, for the shards whose last entries its logs lack.
+    async fn annexes_for(&self, disk: &SalvagedDisk) -> Result<SalvagedAnnexes> {
+        let short = disk.shards.iter().filter(|it| !it.is_complete());
+        let (short, mut annexes) =
+            (BTreeSet::from_iter(short.map(|it| it.group.first())), SalvagedAnnexes::default());
+        for piece in disk.annexes.iter().filter(|it| short.contains(&it.group.first())) {
+            annexes.add(piece)?;
+        }
+        let stores = Vec::from_iter(self.tails());
+        for (name, _) in self.stored_annexes().await?.into_iter().filter(|(_, first)| short.contains(first)) {
+            let found =
+                Finding::ask_in_turn(stores.iter().map(|it| it.read_annex::<AnnexPiece>(&name))).await;
+            if let Some(piece) = found.known().map_err(|error| unreadable(&name, error))? {
+                annexes.add(&piece)?;
+            }
+        }
+        Ok(annexes)
+    }
+
+    /// The name of each piece of an annex that salvage has stored, with the first prefix of its shard.
+    pub(crate) async fn stored_annexes(&self) -> Result<BTreeMap<String, u32>> {
+        let mut names = BTreeMap::new();
+        for store in self.tails() {
+            names.extend(store.list_annexes().await?);
+        }
+        Ok(names)
     }
 
     /// Fails unless a disk with this genesis can be salvaged.
@@ -175,7 +233,8 @@ fn read_shards(
         shards.push(Salvaged { group, tails, end });
         progress.inc(1);
     }
-    Ok(SalvagedDisk { shards, damaged, log_ends: Vec::new() })
+    let annexes = AnnexPiece::read_all(&disk, Tail::FILE_BYTES)?;
+    Ok(SalvagedDisk { shards, damaged, log_ends: Vec::new(), annexes })
 }
 
 fn read_spool(

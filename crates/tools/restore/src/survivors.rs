@@ -159,7 +159,7 @@ async fn read_any(name: &str, copies: &[Tails]) -> Result<Vec<Tail>, Error> {
 }
 
 /// Nobody is told to delete a file because its store has failed for a moment.
-fn unreadable(name: &str, error: Error) -> anyhow::Error {
+pub(crate) fn unreadable(name: &str, error: Error) -> anyhow::Error {
     let advice = if error.is_transient() { format!("cannot read {name}; try again") } else { unusable(name) };
     anyhow::Error::new(error).context(advice)
 }

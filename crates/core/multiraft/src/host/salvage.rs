@@ -11,8 +11,9 @@ use tollgate_witness_rules::Mark;
 
 use super::recover::{FOUNDED_AT, FoundingGroup};
 use super::replay::REPLAY_BYTES;
+use super::salvaged_annexes::SalvagedAnnexes;
 use crate::StateMachine;
-use crate::disk::{Author, Authors, Corrupt, Disk, Roster, StoredGroup};
+use crate::disk::{Author, Authors, Corrupt, Disk, Entry, Roster, StoredGroup};
 use crate::group_entry::{GroupEntry, changed};
 use crate::hashes::Stamp;
 use crate::saved::{SavedGroup, SavedReplica};
@@ -24,8 +25,8 @@ pub type LastMarks = BTreeMap<GroupId, Vec<Mark>>;
 /// How much of each log to apply.
 #[derive(Clone, Copy)]
 pub enum SalvageExtent<'a> {
-    /// What these marks cover, or the disk knows to be committed.
-    Proved(&'a LastMarks),
+    /// What these marks cover, or the disk knows to be committed. The log goes on through annexes that lead to a mark.
+    Proved(&'a LastMarks, &'a SalvagedAnnexes),
     /// Every entry. The caller must find out from other disks whether this one could have led.
     WholeLog,
 }
@@ -134,15 +135,19 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
             (log.commit, log.last, log.terms) = (saved.commit.clamp(applied.index, *last), *last, terms);
         }
         let contradiction = || Corrupt(format!("{group} has committed what its witnesses never marked"));
-        let (end, is_complete) = match self.extent {
-            SalvageExtent::Proved(marks) => {
-                log.proved_end(marks.get(&group).map_or(&[], Vec::as_slice)).ok_or_else(contradiction)?
+        let (end, annexed, is_complete) = match self.extent {
+            SalvageExtent::Proved(marks, annexes) => {
+                let marks = marks.get(&group).map_or(&[][..], Vec::as_slice);
+                log.proved_through(marks, (group, annexes)).ok_or_else(contradiction)?
             }
-            SalvageExtent::WholeLog => (log.last, false),
+            SalvageExtent::WholeLog => (log.last, Vec::new(), false),
         };
         self.replay(group, &mut state, log.commit)?;
         let mut memberships = vec![state.membership.clone()];
         memberships.extend(self.replay(group, &mut state, end)?);
+        for entry in &annexed {
+            memberships.extend(self.apply(group, &mut state, entry)?);
+        }
         let replica = stored.filter(|(saved, _)| !saved.has_met_fork).map(|(saved, _)| saved.id);
         let (range, last) = (state.range, (state.applied, state.hash));
         Ok(Some(SalvagedShard {
@@ -166,29 +171,40 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
         let mut memberships = Vec::new();
         while state.applied.index < end {
             for entry in self.disk.entries(group, state.applied.index + 1, end + 1, REPLAY_BYTES) {
-                state.advance_to(&entry);
-                match GroupEntry::of(&entry) {
-                    Some(GroupEntry::Split { at, .. }) => {
-                        let (lower, upper) = state.range.split(at).expect("the leader checked the split");
-                        let (machine, members) = (state.machine.split(at), state.membership.clone());
-                        let mut new =
-                            AppliedState::new(machine, upper, members, state.roster.clone(), state.applied);
-                        (state.range, new.hash) = (lower, state.hash);
-                        self.first_states.insert(group.new_shard_at(at), new);
-                    }
-                    Some(GroupEntry::CloseSplit | GroupEntry::Witnesses(_) | GroupEntry::Attendance(_)) => {}
-                    Some(change) => {
-                        changed(&mut state.membership, change, state.applied);
-                        memberships.push(state.membership.clone());
-                    }
-                    None => state.apply_writes((group, &self.disk), Now::ZERO, &entry, false),
-                }
-                if state.machine.has_forked() {
-                    return Err(Corrupt(format!("the log of {group} does not fit its state")));
-                }
+                memberships.extend(self.apply(group, state, &entry)?);
             }
         }
         Ok(memberships)
+    }
+
+    /// Returns the membership that the entry makes, if any.
+    fn apply(
+        &mut self,
+        group: GroupId,
+        state: &mut AppliedState<M>,
+        entry: &Entry,
+    ) -> Result<Option<Membership>, Corrupt> {
+        let mut membership = None;
+        state.advance_to(entry);
+        match GroupEntry::of(entry) {
+            Some(GroupEntry::Split { at, .. }) => {
+                let (lower, upper) = state.range.split(at).expect("the leader checked the split");
+                let (machine, members) = (state.machine.split(at), state.membership.clone());
+                let mut new = AppliedState::new(machine, upper, members, state.roster.clone(), state.applied);
+                (state.range, new.hash) = (lower, state.hash);
+                self.first_states.insert(group.new_shard_at(at), new);
+            }
+            Some(GroupEntry::CloseSplit | GroupEntry::Witnesses(_) | GroupEntry::Attendance(_)) => {}
+            Some(change) => {
+                changed(&mut state.membership, change, state.applied);
+                membership = Some(state.membership.clone());
+            }
+            None => state.apply_writes((group, &self.disk), Now::ZERO, entry, false),
+        }
+        if state.machine.has_forked() {
+            return Err(Corrupt(format!("the log of {group} does not fit its state")));
+        }
+        Ok(membership)
     }
 
     fn new_author(&mut self) -> Author {
@@ -198,6 +214,27 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
 }
 
 impl<H: Fn(u64) -> LogHash> Log<'_, H> {
+    /// Like [`Self::proved_end`], with the entries of annexes that are proved to follow that index.
+    fn proved_through(
+        &self,
+        marks: &[Mark],
+        (group, annexes): (GroupId, &SalvagedAnnexes),
+    ) -> Option<(u64, Vec<Entry>, bool)> {
+        let (end, is_complete) = self.proved_end(marks)?;
+        let path_to = |mark: &Mark| {
+            let path = annexes
+                .path_to(group, (mark.position.index, mark.hash), |at, hash| self.contains(at, hash))?;
+            Some((mark.position.index, path))
+        };
+        let beyond = marks.iter().filter(|it| it.position.index > end);
+        let Some((reached, path)) = beyond.filter_map(path_to).max_by_key(|(index, _)| *index) else {
+            return Some((end, Vec::new(), is_complete));
+        };
+        let (joint, is_complete) =
+            (reached - path.len() as u64, marks.iter().all(|it| it.position.index <= reached));
+        (joint >= end).then_some((joint, path, is_complete))
+    }
+
     /// The last index that is proved to be in the history, and whether the history ends there. `None` if the log has committed
     /// something else.
     fn proved_end(&self, marks: &[Mark]) -> Option<(u64, bool)> {

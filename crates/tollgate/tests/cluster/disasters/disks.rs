@@ -4,7 +4,10 @@ use std::fs;
 
 use futures::future::join_all;
 use tollgate_client::PaymentState;
+use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
 use tollgate_payment::{Draft, Input, SignedPayment};
+use tollgate_storage::{Storage, StorageOptions};
+use tollgate_topology::{GroupId, Position, ReplicaId};
 
 use super::*;
 use crate::support::{new_key, to, with_home};
@@ -90,6 +93,61 @@ async fn no_ack_is_lost_under_load_and_splits_if_two_disks_of_three_survive() {
     assert_eq!(new.audit().await.unspent, 640);
     let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
+}
+
+/// Leaves a stopped node as if it had waited for snapshots all along: each shard's entries are in an annex, and it has no log.
+fn move_logs_to_annexes(data_dir: &Path) {
+    /// The tag of an annex among the records that a disk keeps beside its logs.
+    const ANNEX: u8 = 2;
+    let storage = Storage::open(data_dir, StorageOptions::default(), |it| panic!("{it}")).unwrap();
+    let (done, synced) = std::sync::mpsc::channel();
+    let (disk, mut writes) = (storage.lane(0, 1, move |it| _ = done.send(it)), Vec::new());
+    for stored in disk.stored().unwrap() {
+        let (group, Some(last)) = (stored.group, stored.last_index) else { continue };
+        if group == GroupId::DIRECTORY || group.is_annex() {
+            continue;
+        }
+        // A replica's record begins with a tag, its ID, term, vote and commit index, and the entry before its log.
+        let (_, owner, [term, ..], base): (u8, ReplicaId, [u64; 3], Position) =
+            borsh::BorshDeserialize::deserialize(&mut &stored.state[..]).unwrap();
+        let (first, mut entries) = (base.index + 1, Vec::new());
+        while first + entries.len() as u64 <= last {
+            entries.extend(disk.entries(group, first + entries.len() as u64, last + 1, 1 << 20));
+        }
+        let saved = borsh::to_vec(&(ANNEX, owner, first, term, first - 1)).unwrap();
+        writes.extend([
+            LogWrite::Clear(group),
+            LogWrite::Clear(group.annex()),
+            LogWrite::Append(group.annex(), entries),
+            LogWrite::State(group.annex(), saved),
+        ]);
+    }
+    disk.submit(DiskJob::Log { sequence: 1, writes });
+    synced.recv().unwrap();
+}
+
+#[tokio::test]
+async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_annex() {
+    let mut old = unarchived(3).await;
+    let (shards, mut coins) = (old.shards().await, old.coins(8).await);
+    old.local.node_mut(1).kill();
+    for shard in &shards {
+        coins.push(old.coin_on(shard, &old.alice).await);
+    }
+    old.local.kill_all();
+    let (folder, [behind, annexed]) = (old.local.dir(), [1, 2].map(|it| old.local.node(it).data_dir()));
+    move_logs_to_annexes(&annexed);
+    Plan::make(folder, "--retire");
+
+    assert_says(try_salvage(folder, &behind, "").unwrap(), "another disk may have more");
+    assert_says(try_salvage(folder, &annexed, "").unwrap(), "stored an annex");
+    assert_says(try_plan(folder, "--plan early.json").unwrap(), "Salvage their other disks again");
+    try_salvage(folder, &behind, "").unwrap();
+    let plan = Plan::make(folder, "");
+    assert_eq!((&plan.json["annexed"], &plan.json["holes"]), (&Value::Null, &serde_json::json!([])));
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 14]);
+    assert_eq!(new.audit().await.unspent, 140);
 }
 
 /// A leader stores a payment that reaches no other replica, and its successor accepts a rival. Returns the nodes, that
