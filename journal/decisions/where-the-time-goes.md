@@ -1,11 +1,64 @@
 # Where the time goes on separate machines
 
-- **Decision:** Team leaders stay, with credit. Next come fewer shards for a team, routes for small clients, and less work for a follower.
-- **Status:** The target is **missed.** The full ledger has now run with witnesses and two stores, once.
-- **Key figure:** With 4 billion coins on 126 machines, `gateways` at 500,000 a second had a p50 of 186 ms and a p99 of 1,262. With a zone down, about 250,000 a second were accepted.
+- **Decision:** Team leaders stay, with credit. Next come less work for a follower, fewer hops for small clients, and a way round a starved team.
+- **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on three sets of hosts.
+- **Key figure:** With 4 billion coins on 126 machines and a zone down, `gateways` had 493,000 to 500,000 a second accepted, where the first run had 250,000. The p99 was 618, 893 and 12,714 ms.
 - **What lost:** Team leaders without credit, shorter beats, real-time priorities, pinned lanes and cores that never sleep.
 
 ## The table
+
+These are two windows of 30 s of `gateways` at 500,000 a second on the full ledger, at e707171a. Each is the better of its kind, and [the manual](../../docs/performance.md#the-full-ledger) has the others.
+
+| | every zone up | a zone killed after 5 s | the limit |
+| --- | --- | --- | --- |
+| The typical payment, ms | 103 | 111 | 19 |
+| The slowest 1%, ms | over 389 | over 618 | the same |
+| The servers' CPU for a payment, µs | 134 | not measured | 18 |
+
+| ms in each phase | up: typical | slowest 1% | killed: typical | slowest 1% |
+| --- | --- | --- | --- | --- |
+| client, API and retries | 31 | **196** | 22 | 129 |
+| admission and signatures | 5 | 13 | 9 | 19 |
+| validator, which includes waiting for credit or a new leader | 1 | 1 | 1 | **313** |
+| the claim's hops | 9 | 38 | 8 | 84 |
+| the claim's queue, sync, replication and marks | 10 | 43 | 11 | 87 |
+| the commit's hops, and the reply's | **35** | 62 | **36** | 184 |
+| the commit's queue, sync, replication and marks | 18 | 39 | 23 | 88 |
+
+Cells give the median machine and the last.
+
+| cores, of two | up: 36 leaders | 72 followers | killed: 36 leaders | 36 followers |
+| --- | --- | --- | --- | --- |
+| busy | 1.12, 1.35 | 0.92, 1.38 | 1.17, 1.29 | 1.29, **1.53** |
+| of that, the lane | 0.47, 0.59 | 0.24, 0.47 | 0.44, 0.53 | 0.31, 0.42 |
+| of that, signatures | 0.00, 0.23 | 0.12, 0.34 | 0.03, 0.20 | 0.28, 0.51 |
+| of that, the tunnel's process | 0.22, 0.26 | 0.15, 0.24 | 0.23, 0.25 | 0.21, 0.25 |
+| taken by the host | 0.13, 0.67 | 0.32, **1.20** | 0.12, 0.83 | 0.23, **1.28** |
+
+**Why the last were last.**
+
+- With every zone up, nothing was refused. Three of the six load machines fell 180 to 240 ms behind their plans, and had a p99 of 350 to 500 ms. The other three had 236 to 245. In the first run, credit had made the tail.
+- With the zone killed, the slowest are those of the three seconds after the kill. Each later second's p99 was 220 to 650 ms.
+- In the next window, the hosts took 0.97 and 1.27 cores from the two nodes of one team. The followers refused 5.5 million times, and p99 was 12.7 s. We infer that this team was the cause, and did not trace it. A team has no third node to turn to, and its shards do not leave it.
+
+Many changes came between the two builds, and the hosts differed, so we cannot say what each gained here. The first run also had four times the shards.
+
+### What stands in the way now
+
+1. **A starved team with a zone down.** Its nodes should give up all their clients first. Moving its shards takes a minute, and starvation moves about as quickly.
+2. **The commit's hops** are a third of the typical payment: six trips through the grid, each of which may miss its stop ([missed stops](missed-stops.md)).
+3. **Followers are full with a zone down.** Signatures [did not get cheaper](small-clients.md#signatures-did-not-get-cheaper).
+4. **Load machines are starved too.** Take more of them, and report each.
+5. **A returning node that the majority needs** still takes clients while it catches up, which cost 8 s on 63 machines.
+
+### Other things that these runs showed
+
+- At f65060c8, a restart of every process left most shards refusing for minutes, while [each leader listed every stream](../open-bugs/cold-start-lists-every-stream.md). The second such restart had not ended after five minutes, when we gave up. At e707171a two restarts with no load took 159 s and under 73.
+- We twice lost a window because the generator ran out of coins after about 60 million payments from 100 million. A resumed run seems not to get all its coins back. Import new ones between windows.
+- We first took a credit threshold of 88% for a large gain with a zone killed: p99 fell from 4,293 to 516 ms. The control on the same hosts then had 475. Only turns on one set of hosts compare, and even their noise changes within minutes.
+- A ledger on 63 machines ran `gateways` at 250,000 a second with a zone killed, before any of these changes, and accepted 248,000. So much of the first run's shortfall was probably its 819 shards.
+
+## The first run
 
 This is 30 s of `gateways` at 500,000 a second on the full ledger, with every zone up: 108 nodes and 18 witnesses of two cores, at 0d39af9c. Each store was a MinIO on twelve four-core machines, and six eight-core machines made the load.
 **Two things were worse than they need be.** That build split shards at 4 million coins until we changed the setting, which left 819 shards, and not about 216. The stores were still minutes behind with the import.
@@ -50,7 +103,7 @@ Threads' times are from `schedstat`, and the machines' from `/proc/stat` and `/p
 - The lane is so full because of its shards, and because small clients do not route. On the same hosts, with 200 million coins in 108 shards, the lane took 0.49, p50 was 107 ms and p99 545.
   `retail`, whose clients route, had 124 and 422 ms on the full ledger, and its commit's hops took 29 ms.
 
-## The other runs on the full ledger
+### Its other windows
 
 The first load machine had imported its part after 328 s, and the last after 369. A node then took 3.8 to 4.0 GiB. No answer was wrong. **The ledger was not audited,** since we ended the audit after the zone had been killed.
 
@@ -100,7 +153,7 @@ Five ways of scheduling took turns of three seconds at 350,000 a second. Cells g
 We had guessed that a lane waits because a halted virtual core is slow to wake, so that the loop would help. It hurt badly, though it took only idle time. No machine was ever more than 1.7 cores busy.
 We infer that the host's work for packets and flushes comes out of the same two cores, but have not measured the host. Only less work helps.
 
-## What stands in the way
+## What stood in the way after the first run
 
 1. **Shards.** Run the full ledger again with the present `split_coins`, and stores that have caught up. Then let a team's shards share their entries' fixed costs.
 2. **Small clients do not route,** so nearly all their payments pass two more leaders. They are the target's workload.
