@@ -29,7 +29,12 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A locker's log takes values of any size, and a page does not count rival bids. Six racing appends of 3 MiB would make a page that no client reads. The index's records are far smaller. | `archive/src/locker_log.rs` |
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
-| On the full ledger, spools that drain at full speed lower goodput, and the stores get over a thousand reads a second. | [entry](decisions/where-the-time-goes.md#the-other-runs-on-the-full-ledger) |
+| On the full ledger, spools that drained at full speed lowered goodput. They now yield to a busy lane, which is not measured. | [entry](decisions/where-the-time-goes.md#its-other-windows) |
+| A restore with many workers lists every stream from one machine, and redoes the shares of workers that are only slower than it. | [entry](decisions/where-the-time-goes.md#a-restore-of-the-full-ledger-did-not-finish) |
+| With a zone down, a team whose two nodes are both starved keeps its shards. | [entry](decisions/where-the-time-goes.md#the-table) |
+| Haste did not begin on one idle machine, so p99 at 5,000 a second was 18 ms and not 10. | [entry](decisions/haste.md) |
+| An index that offers one part of a payout in successive answers gets it paid each time. A frozen payer's transfer seldom names the freeze. | [entry](decisions/breaking-freezes.md) |
+| The directory's model charges a learner no memory, so its tests cannot see a node that a half-loaded snapshot fills. | [entry](decisions/checking-annexes.md#the-changed-tests) |
 | `team-leaders` fails when its nine nodes share one core at 3,000 payments a second. `zone-at-peak` has too few teams for a grid. | [entry](decisions/losing-a-zone-of-teams.md) |
 | The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
 | Where nodes share the leading, one that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |

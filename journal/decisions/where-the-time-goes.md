@@ -58,6 +58,16 @@ Many changes came between the two builds, and the hosts differed, so we cannot s
 - We first took a credit threshold of 88% for a large gain with a zone killed: p99 fell from 4,293 to 516 ms. The control on the same hosts then had 475. Only turns on one set of hosts compare, and even their noise changes within minutes.
 - A ledger on 63 machines ran `gateways` at 250,000 a second with a zone killed, before any of these changes, and accepted 248,000. So much of the first run's shortfall was probably its 819 shards.
 
+### A restore of the full ledger did not finish
+
+We ran `restore plan --retire --workers 109` at e707171a, with no export, and a worker on each of the 108 node machines. **After eleven minutes it was still in its first check, and we stopped it.** `found` and the nodes' loading were never reached.
+
+- For three to five minutes the command alone listed every folder of every stream, at 115 listings a second. The workers were idle.
+- Then the workers sorted the spends. The one that we looked at took 129 s for a share.
+- The command then called dozens of workers late, and began their shares itself. Four minutes later it was still at that. Its patience goes by its own share, and its machine had four times their cores.
+
+Share the listing, and let the command wait for a worker that shows progress. An export would also have spared most of this.
+
 ## The first run
 
 This is 30 s of `gateways` at 500,000 a second on the full ledger, with every zone up: 108 nodes and 18 witnesses of two cores, at 0d39af9c. Each store was a MinIO on twelve four-core machines, and six eight-core machines made the load.
@@ -176,3 +186,5 @@ We wrote each down before borrowing its cluster.
 8. Which phases and length of the beat let a commit pass with the fewest waits? Does a leader that grants credit until it is busier carry more with a zone down?
 9. With zones 25 ms apart, what does a preferred zone for the leaders gain, and what does the loss of that zone cost?
 10. With the present shards and stores that keep up, what does the full ledger carry, with every zone up and with one down? How long does it take to serve again after every process is killed, and to repair a lost machine?
+11. Can that ledger be restored from its archive alone within 30 minutes? We asked this on the machines of question 10, and wrote it down afterwards.
+12. Does the grid of 70 teams carry twice what 36 do, and what fills first?
