@@ -7,7 +7,7 @@
 ## The two faults, at e707171a
 
 **A rebuilt shard got no second replica.** After `node rebuild`, new nodes joined under new names. The lost ones still counted as an outage, in which the planner gave a short group no replica (5339f17b).
-Every shard answered `no_majority` until the run ended, in three schedules of three. On the smallest of them, deabbc1e went on 5 s after the command.
+Every shard answered `no_majority` until the run ended, in three schedules of three. On the smallest of them, deabbc1e went on 5 s after the command. A short group now gets its replica in an outage too.
 
 **Two disks of three did not save every ack.** The leader's disk was lost while an annex was in use, and the other two were salvaged. All 8 acks of that time were `maybe_lost` after the restore, since salvage read no annex. [It does now.](#how-salvage-now-reads-an-annex)
 The plan did say that payments were missing. It took a link of 16 Mbit/s: in two tries on quicker ones, the log had caught up first.
@@ -41,7 +41,7 @@ A script also started every node and witness from a backup, beside the present a
 
 ## The changed tests
 
-Two are less strict.
+Two were less strict. The first has its old schedule back, in which it allows one page, and the model counts a learner's drop again.
 
 - `a_start_writes_no_page_that_is_archived` waits for one more entry, so it allows [the last upload's pages](../fixed-bugs/replay-spills-archived-pages.md).
 - The directory's model charges a learner no memory, and does not count its drop. The tests that use it cannot see a node that a half-loaded snapshot fills.

@@ -1,9 +1,10 @@
 //! Salvage: nothing is archived in time, and only the old disks have the acks.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use futures::future::join_all;
 use tollgate_client::PaymentState;
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
 use tollgate_payment::{Draft, Input, SignedPayment};
 use tollgate_storage::{Storage, StorageOptions};
@@ -126,8 +127,8 @@ fn move_logs_to_annexes(data_dir: &Path) {
     synced.recv().unwrap();
 }
 
-#[tokio::test]
-async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_annex() {
+/// Gives the stopped cluster, its coins, and the disks with the old log and with the annexes.
+async fn an_old_log_and_an_annex() -> (TestCluster, Vec<Input>, [PathBuf; 2]) {
     let mut old = unarchived(3).await;
     let (shards, mut coins) = (old.shards().await, old.coins(8).await);
     old.local.node_mut(1).kill();
@@ -135,8 +136,15 @@ async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_an
         coins.push(old.coin_on(shard, &old.alice).await);
     }
     old.local.kill_all();
-    let (folder, [behind, annexed]) = (old.local.dir(), [1, 2].map(|it| old.local.node(it).data_dir()));
-    move_logs_to_annexes(&annexed);
+    let disks = [1, 2].map(|it| old.local.node(it).data_dir());
+    move_logs_to_annexes(&disks[1]);
+    (old, coins, disks)
+}
+
+#[tokio::test]
+async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_annex() {
+    let (old, coins, [behind, annexed]) = an_old_log_and_an_annex().await;
+    let folder = old.local.dir();
     Plan::make(folder, "--retire");
 
     assert_says(try_salvage(folder, &behind, "").unwrap(), "another disk may have more");
@@ -148,6 +156,25 @@ async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_an
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 14]);
     assert_eq!(new.audit().await.unspent, 140);
+}
+
+#[tokio::test]
+async fn an_annex_saves_its_acks_without_witnesses_too() {
+    let (mut old, coins, [behind, annexed]) = an_old_log_and_an_annex().await;
+    old.local.cut_power();
+    for disk in [&annexed, &behind] {
+        try_salvage(old.local.dir(), disk, "--without-witnesses").unwrap();
+    }
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    let states = states(&new, &coins).await;
+    assert!(
+        states.iter().all(|it| matches!(it, PaymentState::Accepted | PaymentState::MaybeLost { .. })),
+        "{states:?}"
+    );
+    known_bug("annex-needs-witnesses", "acks are lost", || {
+        assert!(states == [PaymentState::Accepted; 14], "acks are lost: {states:?}")
+    });
 }
 
 /// A leader stores a payment that reaches no other replica, and its successor accepts a rival. Returns the nodes, that
