@@ -7,7 +7,7 @@
 ## The two faults, at e707171a
 
 **A rebuilt shard got no second replica.** After `node rebuild`, new nodes joined under new names. The lost ones still counted as an outage, in which the planner gave a short group no replica (5339f17b).
-Every shard answered `no_majority` until the run ended, in three schedules of three. On the smallest of them, deabbc1e went on 5 s after the command. A short group now gets its replica in an outage too.
+Every shard answered `no_majority` until the run ended, in three schedules of three. On the smallest of them, deabbc1e went on 5 s after the command. A short group now gets its replica in an outage too, and that schedule then kept every promise.
 
 **Two disks of three did not save every ack.** The leader's disk was lost while an annex was in use, and the other two were salvaged. All 8 acks of that time were `maybe_lost` after the restore, since salvage read no annex. [It does now.](#how-salvage-now-reads-an-annex)
 The plan did say that payments were missing. It took a link of 16 Mbit/s: in two tries on quicker ones, the log had caught up first.

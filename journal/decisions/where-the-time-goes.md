@@ -58,6 +58,12 @@ Many changes came between the two builds, and the hosts differed, so we cannot s
 - We first took a credit threshold of 88% for a large gain with a zone killed: p99 fell from 4,293 to 516 ms. The control on the same hosts then had 475. Only turns on one set of hosts compare, and even their noise changes within minutes.
 - A ledger on 63 machines ran `gateways` at 250,000 a second with a zone killed, before any of these changes, and accepted 248,000. So much of the first run's shortfall was probably its 819 shards.
 
+### 70 teams
+
+231 machines accepted 1.86 million a second of two million, or 26,600 for each team, where 36 teams accepted 27,000. So the rate that is carried grew with the machines, but [the waits are long](../../docs/performance.md#231-small-machines).
+Leaders filled first, at 1.40 busy cores and 3,400 packets a second. At a million, the ten load machines that kept within 100 ms of their plans had a p99 of 224 to 255 ms.
+At two million, 240,433 requests were told `ledger_full`, though no machine was near its memory. The stores were behind, and we have not found which limit that was.
+
 ### A restore of the full ledger did not finish
 
 We ran `restore plan --retire --workers 109` at e707171a, with no export, and a worker on each of the 108 node machines. **After eleven minutes it was still in its first check, and we stopped it.** `found` and the nodes' loading were never reached.
