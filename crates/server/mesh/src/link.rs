@@ -77,6 +77,7 @@ impl Link {
     pub fn write(&self, frames: &[u8]) {
         let mut tls = self.tls.lock();
         if tls.writer().write_all(frames).and_then(|()| self.push(&mut tls)).is_err() {
+            crate::trial::note("congested", std::time::Duration::ZERO);
             self.congested.store(true, SeqCst);
             self.became_congested.notify_one();
         }

@@ -176,7 +176,20 @@ impl<'a> LaneRunner<'a> {
             Some(stop) => stop <= now,
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
+        if let Some(stop) = stop.filter(|_| may_make_entries) {
+            tollgate_mesh::trial::note("lateE", now - stop);
+        }
         self.turn(mailbox, turn, may_make_entries);
+        let name = match turn {
+            _ if may_make_entries => "Entries",
+            Turn::Round => "Round",
+            Turn::Remainder => "Remainder",
+            _ => "Replication",
+        };
+        tollgate_mesh::trial::note(name, now.elapsed());
+        if !self.output.mark_requests.is_empty() {
+            tollgate_mesh::trial::note("marked", self.last_entries.elapsed());
+        }
         mailbox.hurry_replication(stop.is_some() || self.shared.meters.is_in_haste.load(Relaxed));
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
@@ -208,6 +221,8 @@ impl<'a> LaneRunner<'a> {
         self.inputs = inputs;
         self.poll();
         if may_commit {
+            tollgate_mesh::trial::note("applied", self.last_entries.elapsed());
+            tollgate_mesh::trial::note("applying", self.shared.started.elapsed() - now);
             self.shared.mesh.note_commit();
         }
     }
