@@ -1,6 +1,6 @@
 //! A shard as the state machine of its Raft group, and its periodic work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
@@ -244,10 +244,14 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.reveal_due(Now::MAX));
     }
 
-    /// After a tick: a prefix of each home that seems not to have acted on a grant, and the nodes that have lately sent grants here.
-    pub fn late_homes(&self) -> Option<(&[u32], BTreeSet<NodeId>)> {
-        let proposer = self.proposer.as_ref().filter(|it| !it.late_homes.is_empty())?;
-        Some((&proposer.late_homes, proposer.granters.nodes().collect()))
+    /// After a tick: a prefix of each home that seems not to have acted on a grant.
+    pub fn late_homes(&self) -> &[u32] {
+        self.proposer.as_ref().map_or(&[], |it| &it.late_homes)
+    }
+
+    /// The nodes that have lately sent grants here, with many repeats.
+    pub fn granters(&self) -> impl Iterator<Item = NodeId> {
+        self.proposer.iter().flat_map(|it| it.granters.nodes())
     }
 
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again

@@ -34,7 +34,7 @@ pub const FAVOURITE_PAUSE: Duration = Duration::from_millis(20);
 /// A home keeps an Offer for this long. A validator whose claims take longer sends the whole Commit again.
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// A leader tells a validator of a quiet Claim's grant at its first tick this long after the Claim came, unless the claim is settled by then.
-pub const QUIET_FOR: Duration = Duration::from_millis(60);
+pub const QUIET_FOR: Duration = Duration::from_millis(95);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.
 pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
 /// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin. If the holder's dry run
