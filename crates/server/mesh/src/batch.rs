@@ -170,7 +170,7 @@ impl<'a> SendBatch<'a> {
         let (me, mut starved) = (self.hub.config.node, None);
         for (stage, mut relays) in self.peer_table.teams.stages(me, to) {
             // Whoever sent it here takes this node for a hub.
-            if stage == Stage::OwnHub && from != me {
+            if stage == Stage::OwnHub && from != me || stage == Stage::Corner && crate::trial::is_direct() {
                 continue;
             }
             let condition = |batch: &Self, node| batch.peer(node).map(Peer::condition).unwrap_or_default();

@@ -150,6 +150,7 @@ impl Hub {
     /// Takes up the beat or leaves it, and follows the common clock.
     pub fn review_beat(&self) {
         let (table, now) = (self.peer_table(), self.now());
+        crate::trial::review(table.teams.hub_of(self.config.node) == Some(self.config.node), self.load.is_busy());
         let timetable = Stop::all_for(&table.teams).filter(|_| self.load.is_busy());
         self.pacer.lock().keep_to(now, timetable.map(|stops| self.clock.timetable(stops)));
     }
@@ -303,7 +304,10 @@ impl Hub {
         let trailer = Trailer { condition, clock_us, team: table.has_long_paths.then_some(team) };
         FrameHeader::signal(FrameKind::Heard, self.config.node, to)
             .append(&mut frames, |it| trailer.append(it));
+        let began = self.now();
         link.write(&frames);
+        let is_mate = table.teams.hub_of(to) == table.teams.hub_of(self.config.node);
+        crate::trial::note(if is_mate { "wmate" } else { "whub" }, self.now() - began);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;
         stats.bytes_sent += frames.len() as u64;

@@ -43,6 +43,7 @@ mod round_trips;
 mod stats;
 mod timetable;
 mod trailer;
+pub mod trial;
 mod waiting_room;
 
 use std::collections::BTreeSet;

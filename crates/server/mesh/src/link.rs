@@ -37,6 +37,7 @@ pub struct Link {
     socket: OwnedWriteHalf,
     /// The socket has not taken all of the last write, so the next should wait in the outbox.
     congested: AtomicBool,
+    unpaced: AtomicBool,
     became_congested: Notify,
     pub keepalive: Mutex<Keepalive>,
 }
@@ -63,6 +64,7 @@ impl Link {
             tls: Mutex::new(tls),
             socket,
             congested: AtomicBool::new(false),
+            unpaced: AtomicBool::new(false),
             became_congested: Notify::new(),
             keepalive: Mutex::default(),
         };
@@ -75,8 +77,14 @@ impl Link {
 
     /// Never waits. What the socket does not take, and any error, is left to [`Link::relieve`].
     pub fn write(&self, frames: &[u8]) {
+        let unpaced = crate::trial::is_unpaced();
+        if self.unpaced.swap(unpaced, SeqCst) != unpaced {
+            let name: &[u8] = if unpaced { b"reno" } else { b"bbr" };
+            let _ = socket2::SockRef::from(self.socket.as_ref()).set_tcp_congestion(name);
+        }
         let mut tls = self.tls.lock();
         if tls.writer().write_all(frames).and_then(|()| self.push(&mut tls)).is_err() {
+            crate::trial::note("congested", std::time::Duration::ZERO);
             self.congested.store(true, SeqCst);
             self.became_congested.notify_one();
         }

@@ -186,6 +186,9 @@ impl Pacer {
         if let Some(Departures { timetable, due }) = &mut self.departures {
             // A node that is late makes up for both stops at once.
             let [is_row_due, is_column_due] = due.map(|it| it <= now);
+            for (name, due) in ["late0", "late1"].into_iter().zip(*due).filter(|it| it.1 <= now) {
+                crate::trial::note(name, now - due);
+            }
             *due = self.seat.stops().map(|stop| timetable.next(stop, now));
             let [first, second] = *due;
             self.paid = first.min(second);

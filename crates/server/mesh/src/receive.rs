@@ -149,6 +149,10 @@ fn sort(
             (FrameKind::Heard, Some(writer)) if from == peer => {
                 let (trailer, now) = (Trailer::parse(&burst[payload]).unwrap_or_default(), hub.now());
                 writer.hear(now, trailer.condition);
+                let teams = hub.peer_table().teams.clone();
+                let is_mate = teams.hub_of(peer) == teams.hub_of(hub.config.node);
+                let trip = Duration::from_micros(hub.clock.reading_us(now).saturating_sub(trailer.clock_us));
+                crate::trial::note(if is_mate { "tmate" } else { "thub" }, trip);
                 hub.clock.hear(now, trailer.clock_us);
                 trailer.team.into_iter().for_each(|word| hub.hear_of_team(now, peer, word));
             }

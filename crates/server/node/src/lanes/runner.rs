@@ -156,7 +156,9 @@ impl<'a> LaneRunner<'a> {
             (mesh.join_round(self.index), mesh.round_due(self.index))
         });
         let entries = mesh.next_entries(self.last_entries).filter(|&stop| stop.max(now) < due);
-        let due = entries.unwrap_or(due);
+        let awaits_commit = mesh.next_entries(now).is_some() && mesh.has_followers() && self.lane.awaits_commit();
+        let grace = if awaits_commit { tollgate_mesh::trial::form().grace } else { Duration::ZERO };
+        let due = entries.unwrap_or(due + grace);
         let turn = mailbox.turn_wanted(due, bell)?;
         Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
     }
@@ -176,7 +178,20 @@ impl<'a> LaneRunner<'a> {
             Some(stop) => stop <= now,
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
+        if let Some(stop) = stop.filter(|_| may_make_entries) {
+            tollgate_mesh::trial::note("lateE", now - stop);
+        }
         self.turn(mailbox, turn, may_make_entries, stop.is_some());
+        let name = match turn {
+            _ if may_make_entries => "Entries",
+            Turn::Round => "Round",
+            Turn::Remainder => "Remainder",
+            _ => "Replication",
+        };
+        tollgate_mesh::trial::note(name, now.elapsed());
+        if !self.output.mark_requests.is_empty() {
+            tollgate_mesh::trial::note("marked", self.last_entries.elapsed());
+        }
         mailbox.hurry_replication(stop.is_some() || self.shared.meters.is_in_haste.load(Relaxed));
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
@@ -184,6 +199,7 @@ impl<'a> LaneRunner<'a> {
     }
 
     fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool, is_on_beat: bool) {
+        let awaited = self.lane.awaits_commit();
         self.lane.hold_proposals(!may_make_entries);
         if may_make_entries {
             self.last_entries = Instant::now();
@@ -208,7 +224,12 @@ impl<'a> LaneRunner<'a> {
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
         self.poll();
+        if awaited && !self.lane.awaits_commit() {
+            tollgate_mesh::trial::note("commit", self.last_entries.elapsed());
+        }
         if may_commit {
+            tollgate_mesh::trial::note("applied", self.last_entries.elapsed());
+            tollgate_mesh::trial::note("applying", self.shared.started.elapsed() - now);
             self.shared.mesh.note_commit();
         }
     }
