@@ -58,6 +58,8 @@ pub(crate) struct ShardClient<T> {
     batches: Batches,
     probes: Vec<(NodeId, Dispatch)>,
     healths: BTreeMap<GroupId, ShardHealth>,
+    /// False only if no shard has a detour. It spares each message the search for its shard's health.
+    may_have_detours: bool,
     /// The shards whose last write was quick, however long ago.
     quick: BTreeSet<GroupId>,
     /// In ID order, and empty but for trouble. A shard that is down has no `Limit`, and takes nothing.
@@ -95,6 +97,7 @@ impl<T: Copy> ShardClient<T> {
             batches,
             probes,
             healths,
+            may_have_detours: false,
             quick,
             limits,
             replies,
@@ -453,7 +456,7 @@ impl<T: Copy> ShardClient<T> {
             && health.offer_detour(now, from)
         {
             reached("validator: took a detour");
-            self.news = true;
+            (self.news, self.may_have_detours) = (true, true);
             self.calls.single_out_sent_by(Now::MAX, &self.batches);
             let stuck =
                 self.calls.singles.iter_mut().filter(|(_, call)| route.range.contains_prefix(call.prefix));
@@ -621,7 +624,9 @@ impl<T: Copy> ShardClient<T> {
         for (route, _) in self.map.routes().iter().zip(owed).filter(|(_, owed)| owed.is_some()) {
             self.healths.entry(route.group).or_default();
         }
+        self.may_have_detours = false;
         for (group, health) in &mut self.healths {
+            self.may_have_detours |= health.detour().is_some();
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
             let limit = health
@@ -643,7 +648,7 @@ impl<T: Copy> ShardClient<T> {
     pub fn dispatch(&mut self, leader: Option<NodeId>, mut send: impl FnMut(NodeId, Dispatch)) {
         self.batches.drop_before(self.calls.oldest_in_batch());
         self.batches.take(leader, |group, leader, requests| {
-            let detour = self.healths.get(&group).and_then(ShardHealth::detour);
+            let detour = self.may_have_detours.then(|| self.healths.get(&group)?.detour()).flatten();
             let Some(to) = detour.or(leader) else { return };
             send(to, Dispatch::Requests { group, requests, detour: detour.is_some() });
         });
