@@ -33,6 +33,8 @@ pub struct Meters {
     pub is_in_haste: AtomicBool,
     /// Whether it leads a team, whose other members can take its clients.
     pub has_followers: AtomicBool,
+    /// Whether it is far behind its team's leader, and needs its processors for that.
+    pub is_catching_up: AtomicBool,
 }
 
 impl Meters {

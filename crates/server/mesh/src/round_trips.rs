@@ -14,6 +14,8 @@ use tollgate_topology::{Membership, NodeId, Now};
 const LATE_AFTER: Duration = Duration::from_millis(100);
 /// A round trip may also take this many times as long as the two nodes' threads wait for a processor, which is counted elsewhere.
 const WAITS_PER_TRIP: u32 = 4;
+/// Nodes that wait longer than this between them cannot tell a bad link from their own delays, and count no echo as late.
+const MOST_LATENESS: Duration = Duration::from_millis(25);
 /// A link is bad if so many of its last echoes were late.
 const LATE_ECHOES: usize = 3;
 const ECHOES: usize = 16;
@@ -47,6 +49,8 @@ pub struct RoundTrips {
     quickest: Option<Duration>,
     /// Whether each of the last echoes was late, newest first.
     were_late: VecDeque<bool>,
+    /// The last echo came while the nodes were later than [`MOST_LATENESS`].
+    is_starved: bool,
     /// When the peer last said that it has too few good links.
     complained_at: Option<Now>,
 }
@@ -69,12 +73,13 @@ impl RoundTrips {
     pub fn echoed(&mut self, now: Now, lateness: Duration) {
         let Some((first, _)) = self.unanswered.take() else { return };
         let trip = now.saturating_sub(first);
+        self.is_starved = lateness > MOST_LATENESS;
         let quickest = *self.quickest.insert(self.quickest.map_or(trip, |it| it.min(trip)));
         self.note(trip > quickest + LATE_AFTER + WAITS_PER_TRIP * lateness);
     }
 
     fn note(&mut self, was_late: bool) {
-        self.were_late.push_front(was_late);
+        self.were_late.push_front(was_late && !self.is_starved);
         self.were_late.truncate(ECHOES);
     }
 
@@ -146,6 +151,7 @@ mod tests {
         assert_eq!(quality_after(&[300, 310, 305, 320], 0), Good);
         assert_eq!(quality_after(&[1, 60_000, 1], 0), Good);
         assert_eq!(quality_after(&[1, 200, 200, 200], 40), Good);
+        assert_eq!(quality_after(&[1, 900, 900, 900], 40), Good);
     }
 
     #[test]

@@ -39,7 +39,7 @@ pub fn leaders(view: &View) -> Leaders {
 pub fn slowness_us(meters: &Meters) -> u32 {
     let wait_us = meters.lane_wait_us.load(Relaxed);
     let is_needed_by_team = meters.has_followers.load(Relaxed) && Slowness(wait_us) >= CROWDED.into();
-    match is_needed_by_team || meters.is_starved.load(Relaxed) {
+    match is_needed_by_team || meters.is_starved.load(Relaxed) || meters.is_catching_up.load(Relaxed) {
         true => LAST_RESORT_SLOWNESS_US,
         false => meters.slowness_us.load(Relaxed).saturating_add(LANE_WAITS * wait_us),
     }

@@ -238,10 +238,11 @@ impl Election {
         let timeout = if raft.leader().is_some() {
             self.timed_out = 0;
             // A leader that has been steady is missed sooner. That deposes it only if a majority misses it.
-            let wait = match self.is_in_team && self.silences.are_all_below(BUSY_LEADER_HEARD_EVERY) {
+            let least = match self.is_in_team && self.silences.are_usually_below(BUSY_LEADER_HEARD_EVERY) {
                 true => BUSY_TEAM_LEADER_MISSED_AFTER.div_duration_f32(self.tuning.tick).round() as usize,
-                false => self.silences.patience_ticks(&self.tuning).max(self.tuning.election_ticks) * 2 / 3,
+                false => self.tuning.election_ticks * 2 / 3,
             };
+            let wait = least.max(self.silences.patience_ticks(&self.tuning) * 2 / 3);
             if raft.role() == StateRole::Follower && raft.is_voter() && raft.election_elapsed() + 1 >= wait {
                 return raft.campaign();
             }

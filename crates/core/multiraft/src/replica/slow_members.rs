@@ -28,6 +28,8 @@ pub(super) struct Silences {
     heard: BTreeMap<NodeId, Now>,
     /// The longest recent silence that a member has ended, and when to forget it.
     longest: (Duration, Now),
+    /// A moving average of them all.
+    usual: Option<Duration>,
 }
 
 impl Silences {
@@ -39,6 +41,7 @@ impl Silences {
         let before = self.heard.insert(ReplicaId::from_raft(message.from).node, now);
         // A longer silence was an outage, and says nothing of the member's speed.
         let silence = before.map(|before| now - before).filter(|&it| it <= LONGEST_PATIENCE);
+        self.usual = silence.map(|it| (15 * self.usual.unwrap_or(LONGEST_PATIENCE) + it) / 16);
         if let Some(silence) = silence.filter(|&it| it >= self.longest.0) {
             self.longest = (silence, now + SILENCE_MEMORY);
         }
@@ -57,9 +60,8 @@ impl Silences {
         (patience.div_duration_f32(tuning.tick) as usize).min(tuning.election_ticks << MOST_DOUBLINGS)
     }
 
-    /// Whether no recent silence has been this long.
-    pub fn are_all_below(&self, limit: Duration) -> bool {
-        !self.longest.0.is_zero() && self.longest.0 < limit
+    pub fn are_usually_below(&self, limit: Duration) -> bool {
+        self.usual.is_some_and(|it| it < limit)
     }
 
     pub fn has_heard(&self, node: NodeId, now: Now, within: Duration) -> bool {

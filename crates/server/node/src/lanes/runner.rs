@@ -283,6 +283,10 @@ impl<'a> LaneRunner<'a> {
         if !self.output.contested.is_empty() {
             self.shared.screen.note_spent(heard, self.output.contested.drain(..));
         }
+        // Only a node with one lane has team leaders.
+        if self.index == 0 {
+            self.shared.meters.is_catching_up.store(self.lane.is_catching_up(), Relaxed);
+        }
         if self.lane.has_credit() != self.has_credit {
             self.has_credit = !self.has_credit;
             self.shared.screen.set_credit(self.index, self.has_credit);

@@ -135,7 +135,7 @@ mod tests {
     use tollgate_topology::{FORMAT, OwnSlowness, Slowness};
 
     use super::*;
-    use crate::{Attack, world::World};
+    use crate::{Attack, network::NetworkConditions, world::World};
 
     /// Plays on three teams, with the planner at work.
     fn run(tune: impl Fn(&mut Mix), format: u16, play: impl Fn(&mut AttackScript)) {
@@ -264,6 +264,54 @@ mod tests {
                 assert!(turns.len() <= 3 && leader(script).is_some(), "in 75 s it was led by {turns:?}");
             },
         );
+    }
+
+    /// Has the shard make an entry in every beat.
+    fn keep_busy(script: &mut AttackScript, node: NodeId, shard: GroupId, time: Duration) {
+        for _ in 0..time.as_millis() / 9 {
+            let payment = script.new_mint_on(shard);
+            script.ask(node, ClientRequest::Submit(payment));
+            script.wait(Duration::from_millis(9));
+        }
+    }
+
+    fn with_a_steady_team(play: impl Fn(&mut AttackScript, [NodeId; 3])) {
+        let tune = |mix: &mut Mix| (mix.settings.balancing, mix.conditions) = (false, NetworkConditions::steady());
+        run(tune, FORMAT, |script| {
+            // The followers forget the silences of the cluster's start.
+            script.wait(Duration::from_secs(11));
+            let members = script.members();
+            play(script, members)
+        });
+    }
+
+    #[test]
+    fn a_busy_leader_is_replaced_within_350_ms_even_if_one_follower_has_lately_stalled() {
+        with_a_steady_team(|script, [first, second, third]| {
+            script.cut_one_way(first, third);
+            keep_busy(script, first, SHARD, Duration::from_millis(400));
+            script.world.cuts.clear();
+            keep_busy(script, first, SHARD, Duration::from_secs(2));
+            assert!(script.leads(first));
+            script.crash(first);
+            let is_led = |script: &AttackScript| script.leads(second) || script.leads(third);
+            script.expect_within(Duration::from_millis(350), "the election", is_led);
+        });
+    }
+
+    #[test]
+    fn a_follower_that_returns_says_that_it_is_catching_up_until_it_has() {
+        with_a_steady_team(|script, [first, _, third]| {
+            let is_catching_up = move |script: &AttackScript| {
+                script.world.servers[script.server(third)].lanes().any(|lane| lane.is_catching_up())
+            };
+            script.cut_one_way(first, third);
+            keep_busy(script, first, SHARD, Duration::from_secs(3));
+            script.world.delay_syncs(script.server(third), Duration::from_millis(200));
+            script.world.cuts.clear();
+            script.wait_for("the news that it is behind", is_catching_up);
+            script.wait_for("it to catch up", |script| !is_catching_up(script));
+        });
     }
 
     /// For so many seconds, each member of a busy team states `slowness_ms` of its place in `members`, of whether it leads, and of the
