@@ -77,6 +77,8 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let is_slow = |second: &Second| second.quantile_ms(0.99) > HELD_P99_MS;
     let last_slow = tally.seconds[zone_away].iter().rposition(is_slow);
     report.at_most("p99_back_after_s", last_slow.map_or(0, |it| it + 1) as f64, 10.0);
+    // The closing checks of so many payments take a while.
+    harness.note(format_args!("{:?}", harness.report.figures.clone()));
     Ok(())
 }
 

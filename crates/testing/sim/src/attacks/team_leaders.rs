@@ -276,7 +276,8 @@ mod tests {
     }
 
     fn with_a_steady_team(play: impl Fn(&mut AttackScript, [NodeId; 3])) {
-        let tune = |mix: &mut Mix| (mix.settings.balancing, mix.conditions) = (false, NetworkConditions::steady());
+        let tune =
+            |mix: &mut Mix| (mix.settings.balancing, mix.conditions) = (false, NetworkConditions::steady());
         run(tune, FORMAT, |script| {
             // The followers forget the silences of the cluster's start.
             script.wait(Duration::from_secs(11));
