@@ -169,6 +169,13 @@ impl<H: History> Shard<H> {
             let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
             return proposer.replies.entry(from).or_default().push(refusal);
         }
+        // The ticket would be dead by the time of its Commit, and its claims would have been logged in vain.
+        if let (&Op::DryRun(Write::Commit { ticket, .. }), (_, Some(floor))) = (&request.op, self.next_floor)
+            && ticket <= floor
+        {
+            reached("ledger: a dry run was told of the next floor");
+            return proposer.replies.entry(from).or_default().push((request.call, ShardReply::Dead { floor }));
+        }
         // An Offer and the messages that complete it are one request's worth of load.
         if !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. }) {
             self.load.count(|| request.op.prefix());

@@ -24,7 +24,8 @@ use tollgate_topology::{IdRange, Now};
 
 use super::parking::{Awaited, Parked};
 use super::{PendingWrite, Proposer, coin_at, find_taken, payment_of};
-use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
+use crate::state::Claim;
+use crate::{LedgerTuning, Obstacle, ShardReply, ShardState, Ticket, Write};
 
 /// Contested coins are kept in two generations, which last this long each. So a coin stays contested for one to two
 /// generations after its last conflict.
@@ -102,9 +103,19 @@ struct Favourite {
 /// A ticket on the claim that has met a slow log. Its times are ages of the claim.
 pub(super) struct SlowedTicket {
     ticket: Ticket,
-    pub joined: Duration,
+    joined: Duration,
     /// When its validator last showed that it is alive.
-    pub renewed: Duration,
+    renewed: Duration,
+}
+
+pub(super) fn sw(name: &str) -> u64 { std::env::var(name).map_or(0, |it| it.parse().unwrap()) }
+
+impl SlowedTicket {
+    /// Whether it keeps a claim of this age from being resolved. One that joined a claim which was overdue has time only to hear its other grants.
+    pub fn has_time(&self, age: Duration, tuning: &LedgerTuning) -> bool {
+        let time = if self.joined < tuning.resolve_after { tuning.resolve_after } else { Duration::from_millis(sw("JOIN")) };
+        age < self.joined + time && age < self.renewed + tuning.resolve_awaited_after
+    }
 }
 
 impl Contests {
@@ -258,9 +269,13 @@ impl Proposer {
             reached("proposer: an attempt gave way to the favourite");
             return refuse(Obstacle::Held { holder });
         }
+        let may_take_over = claim.is_some_and(|claim| self.may_take_over(pending, tags[0], claim));
         if pending.is_dry_run {
             if !is_cautious(pending) {
                 self.contests.mark(coin);
+            }
+            if may_take_over && (is_cautious(pending) || sw("ALL") > 0) {
+                return Ok(());
             }
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
             // holding no claims. Likewise if a queued Commit is about to spend the coin. On a slow log, also wait for
@@ -278,7 +293,11 @@ impl Proposer {
             return refuse(Obstacle::Held { holder: payment });
         }
         self.favour(pending, holder);
-        // A ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
+        if may_take_over && self.is_favourite(pending) {
+            reached("proposer: a copy took over an abandoned claim");
+            return judged;
+        }
+        // Any other ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
         // those would outlast the promise, so the ticket waits for the claim to end.
         if holder == Some(payment)
             && self.pace.is_slow(pending.arrived)
@@ -307,6 +326,20 @@ impl Proposer {
         } else {
             judged
         }
+    }
+
+    /// Whether a copy may join the claim that an earlier attempt at its payment has abandoned on a slow log. It then needs two writes. If it
+    /// waited for the Abort and the Release, it would need four. The claim lasts a write longer, so only one copy may, and only if no rival waits.
+    fn may_take_over(&self, pending: &PendingWrite, tag: CoinTag, claim: &Claim) -> bool {
+        let (coin, age) = (claim.coin, claim.age(pending.arrived));
+        let is_own = |it: &PendingWrite| payment_of(&it.write) == Some(claim.holder);
+        sw("JOIN") > 0 && is_own(pending)
+            && self.pace.is_slow(pending.arrived)
+            && matches!(claim.tickets[..], [only] if !self.releasing.contains(&(tag, only)))
+            && self.busy.taker(&coin).is_none()
+            && age >= self.tuning.resolve_awaited_after
+            && self.contests.slowed(&coin).iter().all(|it| it.joined.is_zero() && !it.has_time(age, &self.tuning))
+            && self.parking.waiting_for(Awaited::Coin(coin)).all(is_own)
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.

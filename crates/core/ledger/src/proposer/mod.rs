@@ -36,7 +36,7 @@ use self::arrivals::Arrivals;
 use self::backlog::Backlog;
 use self::busy::BusyCoins;
 pub(crate) use self::capacity::{Capacity, Ceiling};
-use self::contest::{Contests, SlowedTicket};
+use self::contest::Contests;
 use self::drain::Drain;
 pub use self::offered::OfferStats;
 use self::offered::{Granters, Offerer};
@@ -715,12 +715,7 @@ impl Proposer {
         let is_due = age >= resolve_after
             || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
             || self.contests.favourite_waits(&coin);
-        let has_time = |it: &SlowedTicket| {
-            it.joined < resolve_after
-                && age < it.joined + resolve_after
-                && age < it.renewed + resolve_awaited_after
-        };
-        is_due && !self.contests.slowed(&coin).iter().any(has_time)
+        is_due && !self.contests.slowed(&coin).iter().any(|it| it.has_time(age, &self.tuning))
     }
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.

@@ -146,3 +146,16 @@ fn margins() {
         println!("{sync_ms} ms, death {death:?}: lone {lone}; rings {rings}");
     }
 }
+
+#[test]
+#[ignore = "scratch"]
+fn scratch_rings() {
+    let [from, to] = ["FROM", "TO"].map(|it| std::env::var(it).unwrap().parse::<u64>().unwrap());
+    if to == from + 1 { tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_ansi(false).init(); }
+    let runs: Vec<_> = (from..to).into_par_iter().map(|seed| (run(seed, |it| play(it, 400, Some(LOAD_FOR / 2))).map(|it| it.into_iter().max().unwrap_or_default()), seed)).collect();
+    for kind in [0, 1] {
+        let mut times = Vec::from_iter(runs.iter().map(|(it, seed)| (it[kind], seed)));
+        times.sort();
+        println!("kind {kind}: median {:.1?} p90 {:.1?} worst {:.1?}", times[times.len() / 2].0, times[times.len() * 9 / 10].0, &times[times.len().saturating_sub(8)..]);
+    }
+}
