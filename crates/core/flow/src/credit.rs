@@ -252,7 +252,11 @@ impl Credit {
                 .div_f32(1.0 + gap.div_duration_f32(SPAN_HALVED_IN)),
             false => window.span.mul_f32(1.0 + gap.div_duration_f32(SPAN_DOUBLED_IN)),
         }
-        .max(usual.longest() / 2)
+        .max(usual.longest().mul_f32(crate::switch!("TG_LEAST", 0.5)))
+        .max(replies.mean_write().unwrap_or_default().mul_f32(match has_queued {
+            true => crate::switch!("TG_DOWN", 0.0),
+            false => crate::switch!("TG_UP", 0.0),
+        }))
         .min(LONGEST_SPAN);
         let earned = per_s * window.span.as_secs_f32();
         if has_queued || is_slow {
@@ -322,7 +326,7 @@ impl Window {
         // With spare calls that grow as the root of the others, a validator that has few gains on one that has many.
         let calls = self.calls + if is_pressed { self.calls.sqrt() + 1.0 } else { spare as f32 };
         let is_patient = !is_pressed || self.full_for < PATIENCE;
-        let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
+        let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls * (crate::switch!("TG_LINE", 1000.0) / 1e3 / self.span.as_secs_f32()).min(1.0) };
         let limit =
             Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false };
         (!is_pressed || self.wanted_at.is_some() || 2 * open >= limit.calls).then_some(limit)

@@ -8,7 +8,7 @@ use tollgate_multiraft::disk::{Author, Authors, History};
 use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
+use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER, VERY_SLOW_WRITE};
 use tollgate_topology::{ClientId, IdRange, Incarnation, NodeId, Now};
 
 use crate::Divergence;
@@ -17,6 +17,7 @@ use crate::proposer::{Capacity, Ceiling, Proposer, Replies};
 use crate::requests::Ordinary;
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
+use crate::state::Claim;
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     CoinQuota, Grant, LedgerTuning, Op, Read, RequestView, Requester, Requests, ShardReply, ShardRequest,
@@ -383,10 +384,12 @@ impl<H: History> Shard<H> {
         };
         self.old_claims.clear();
         let may_step_in = self.proposer.is_none() && now >= self.next_resolve_as_follower;
-        for (coin, payment, ticket, age) in self.state.ticket_ages(now, since) {
+        for (&Claim { coin, holder: payment, ref tickets, .. }, ticket, age) in self.state.ticket_ages(now, since) {
             oldest = oldest.max(age);
+            // Only the leader knows whether a copy that has taken the claim over is alive. Its turn comes when it is alone.
+            let may_be_heir = self.write_time > VERY_SLOW_WRITE && matches!(tickets[..], [_, second] if second == ticket);
             // This is safe from however old a state, since the home decides, and its decision on a ticket is final.
-            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER {
+            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER && !may_be_heir {
                 self.next_resolve_as_follower = now + FOLLOWER_RESOLVE_INTERVAL;
                 stale.push(StaleTicket { coin, payment, ticket });
             }

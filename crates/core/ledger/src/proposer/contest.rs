@@ -274,6 +274,11 @@ impl Proposer {
             if !is_cautious(pending) {
                 self.contests.mark(coin);
             }
+            // The copy that has asked first may be in another shard's log already, so a later one must not displace it.
+            let favourite = self.contests.favourite(&coin).map(|it| it.payment);
+            if favourite == Some(payment) && self.pace.is_slow(pending.arrived) && sw("OWN") > 0 {
+                return refuse(Obstacle::Held { holder: payment });
+            }
             if may_take_over && (is_cautious(pending) || sw("ALL") > 0) {
                 return Ok(());
             }
@@ -335,11 +340,11 @@ impl Proposer {
         let is_own = |it: &PendingWrite| payment_of(&it.write) == Some(claim.holder);
         sw("JOIN") > 0 && is_own(pending)
             && self.pace.is_slow(pending.arrived)
-            && matches!(claim.tickets[..], [only] if !self.releasing.contains(&(tag, only)))
+            && matches!(claim.tickets[..], [only] if sw("BEHIND") > 0 || !self.releasing.contains(&(tag, only)))
             && self.busy.taker(&coin).is_none()
             && age >= self.tuning.resolve_awaited_after
             && self.contests.slowed(&coin).iter().all(|it| it.joined.is_zero() && !it.has_time(age, &self.tuning))
-            && self.parking.waiting_for(Awaited::Coin(coin)).all(is_own)
+            && self.parking.waiting_for(Awaited::Coin(coin)).all(|it| is_own(it) || (it.is_dry_run && sw("RIV") > 0) || sw("RIV") > 1)
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.
@@ -406,7 +411,8 @@ impl Proposer {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
         let taker = self.busy.taker(&coin).copied().filter(|_| is_slow);
         let holder = self.busy.claim(state, &coin).map(|it| it.holder);
-        let is_rival = holder.into_iter().chain(taker).any(|it| it != payment);
+        let favourite = self.contests.favourite(&coin).filter(|_| is_slow && sw("FAV") > 0).map(|it| it.payment);
+        let is_rival = holder.into_iter().chain(taker).chain(favourite).any(|it| it != payment);
         let has_priority = self.contests.seniority(&coin).is_some() && self.is_senior(pending, coin);
         (is_rival && !has_priority).then_some(coin)
     }
