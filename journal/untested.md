@@ -31,7 +31,6 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | On the full ledger, spools that drain at full speed lower goodput, and the stores get over a thousand reads a second. | [entry](decisions/where-the-time-goes.md#the-other-runs-on-the-full-ledger) |
 | `team-leaders` breaks the 10 s when its nine nodes share one or two cores. `zone-at-peak` has no figures near the peak, where six runs did not end within 170 s. | [entry](decisions/one-leader-for-a-team.md) |
-| The attack `dead-validator` missed its limit on time in 9 of 200 seeds at e3b943fd, none of them among the tests' eight. It has not been counted since leaders probe a silent home. | [entry](decisions/a-leaders-lane.md) |
 | The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
 | A node that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |
 | `statement.csv` and some of the wallet's refusals do not name their asset. | [entry](fixed-bugs/lists-that-forgot-their-asset.md) |

@@ -45,3 +45,8 @@ On real processes and a busy machine, `slow-disk`, `starvation`, `conflict-rings
 
 - A validator that stands still for 700 ms is taken for dead, and its attempt must start again. Before, one that had met a slow log could stand still for 3 s.
 - If the home's own log is slow, the resolver's Abort is as slow.
+
+## A home whose leader died too
+
+Later, 9 of 200 seeds missed the limit, by up to 0.3 s. All had a copy after a slow log, and a validator that led the home. Two nodes in turn then sent a request to the dead leader, and waited 200 ms before they asked who led.
+A validator now watches the home of an Offer that is late, though no reply is owed yet. And one that resolves a claim asks at once who leads the home, unless it is already watching that shard.

@@ -91,6 +91,8 @@ That last rule works as follows.
    up to 2 s, and not 200 ms.
 9. On a slow log, the most senior attempt that has asked for a coin is its **favourite**, for as long as it renews. The others give way to it at once and stay in their dry runs,
    and a holder that does not renew is resolved at once. So rivals meet in the leader's memory, and not in its log.
+10. On a slow log, one copy may [take over](../open-bugs/rivals-on-slow-disks.md#a-copy-takes-over-the-claim) its payment's claim, if that is 700 ms old and has one ticket, which has no time left. On an overdue claim it has 1.5 s.
+   A later copy's dry run waits while the coin's favourite is of its own payment.
 
 So a valid spend waits for at most one doomed holder, whose claim is resolved after 700 ms. A Commit whose inputs are all free at
 home needs no dry run, since it takes coins only to spend them. This state is kept in the leader's memory. Losing it costs time, and

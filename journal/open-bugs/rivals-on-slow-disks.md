@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Partly fixed.
-- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks` show [one fix](#copies-at-a-new-leader), and `the_first_seeds_of_rings_are_decided_in_time_around_a_death` [the latest](#favourites-that-gave-up-too-soon).
-- **Cost:** While its own node or its witnesses are very slow, a validator begins each payment of several coins with a dry run, which takes two hops.
-- **Still open:** If a node dies while a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, a few valid payments that are contested or resent take over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `copies_of_a_payment_do_not_collide_at_a_new_leader_on_slow_disks` show [one fix](#copies-at-a-new-leader), and `the_first_seeds_of_rings_are_decided_in_time_around_a_death` [another](#favourites-that-gave-up-too-soon). `a_resent_payment_needs_only_the_election_and_two_writes` shows [the latest](#a-copy-takes-over-the-claim).
+- **Cost:** While its own node or its witnesses are very slow, a validator begins each payment of several coins with a dry run, which takes two hops. A claim that a copy takes over lasts one write longer.
+- **Still open:** If a node dies while a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, a few valid payments that are contested take over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 
@@ -130,3 +130,29 @@ The fix has not run on real processes. Three causes are left.
 - **A floor that rises between a dry run and its Commit,** in seeds 98, 129 and 137. The simulator's clocks differ by many minutes, so one validator's Abort raises the floor above all the tickets of another. That one learns of it only when it has logged its Claims.
   A dry run could tell it of the next floor. Seeds 98 and 129 were not late before the fix, which changed their course.
 - **A junior's Claim that is logged in vain,** in seed 141. One of its Claims was refused while the other was in a log, and the senior waited for the Abort and the Release.
+
+## A copy takes over the claim
+
+After a death, the slowest payment of nearly every seed needed the election and four writes, which left 0.7 s to spare. A copy may now join its payment's abandoned claim, and needs only its Claim and its Commit.
+The old ticket is aborted and released meanwhile, as before. Joining has always been safe, and the model allows it at any time. It was forbidden on slow logs because [chains of copies](../decisions/syncs-after-a-death.md) kept claims alive, so only one copy may do it.
+
+Each row adds to those above it. Cells give the longest time in a seed, as the median and the most, in seconds. af4e6f89 has the switches.
+
+| | seeds | lone payments | rings |
+| --- | --- | --- | --- |
+| Before, with a dry run told of the next floor | 48 | 9.3, 10.1 | 9.2, 9.8 |
+| A lone copy joins, and has 0.7 s | 32 | 12.0, 14.8 | 9.3, 12.0 |
+| It has 1.5 s | 48 | 8.5, 12.2 | 9.3, 16.1 |
+| It may join behind a queued Release | 48 | 7.0, 11.5 | 9.3, 15.6 |
+| Followers leave the second of two tickets alone | 48 | 6.9, 7.9 | 9.3, 15.6 |
+| Any copy may join, though rivals wait | 48 | 6.8, 12.0 | 6.7, 8.8 |
+| A dry run waits for a favourite of its own payment | 200 | 6.7, 11.0 | 7.0, 12.1 |
+| **Followers give any newest ticket 1.5 s** | 200 | **6.7, 7.4** | **7.0, 12.1** |
+
+So every half of the rule was worse than none of it. A copy that joined on one coin and waited on another was aborted for its wait, and so was one that a follower took for as old as its claim.
+
+Beside witnesses that sync in 1,250 ms, the third write made a claim outlast 10 s. So no copy takes over where three writes may not fit into that limit.
+
+Two seeds of 200 are still late, against 13, each by one ring. We have not traced them. Having every dry run wait for another payment's favourite made five late, and was not kept. None of this has run on real processes.
+
+We also considered logging Aborts behind a new leader's first entry, before it serves. That would save a write in every case, but it changes what a leader may do before its seals, so we did not build it.

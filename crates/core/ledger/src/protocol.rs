@@ -341,6 +341,7 @@ pub enum ShardReply {
     /// The payment is accepted, by this attempt or another.
     Accepted,
     /// A reply to a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
+    /// A dry run, which holds nothing, also gets it for a ticket that is about to fall under the floor.
     Dead {
         floor: Ticket,
     },

@@ -8,7 +8,7 @@ use tollgate_multiraft::disk::{Author, Authors, History};
 use tollgate_multiraft::{Bounds, Proposal, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
+use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER, TIME_TO_TAKE_OVER};
 use tollgate_topology::{ClientId, IdRange, Incarnation, NodeId, Now};
 
 use crate::Divergence;
@@ -168,6 +168,13 @@ impl<H: History> Shard<H> {
         if self.state.is_revoked(request.client) && request.op.begins_work() {
             let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
             return proposer.replies.entry(from).or_default().push(refusal);
+        }
+        // The ticket would be dead by the time of its Commit, and its claims would have been logged in vain.
+        if let (&Op::DryRun(Write::Commit { ticket, .. }), (_, Some(floor))) = (&request.op, self.next_floor)
+            && ticket <= floor
+        {
+            reached("ledger: a dry run was told of the next floor");
+            return proposer.replies.entry(from).or_default().push((request.call, ShardReply::Dead { floor }));
         }
         // An Offer and the messages that complete it are one request's worth of load.
         if !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. }) {
@@ -376,10 +383,11 @@ impl<H: History> Shard<H> {
         };
         self.old_claims.clear();
         let may_step_in = self.proposer.is_none() && now >= self.next_resolve_as_follower;
-        for (coin, payment, ticket, age) in self.state.ticket_ages(now, since) {
+        for (claim, ticket, age) in self.state.ticket_ages(now, since) {
+            let (coin, payment) = (claim.coin, claim.holder);
             oldest = oldest.max(age);
             // This is safe from however old a state, since the home decides, and its decision on a ticket is final.
-            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER {
+            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER && !claim.is_newcomer(now, ticket, TIME_TO_TAKE_OVER) {
                 self.next_resolve_as_follower = now + FOLLOWER_RESOLVE_INTERVAL;
                 stale.push(StaleTicket { coin, payment, ticket });
             }

@@ -44,6 +44,9 @@ pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
 pub const FOLLOWER_RESOLVES_AFTER: Duration = Duration::from_secs(5);
 /// A follower does so only this often, since it may be behind and see claims that have ended.
 pub const FOLLOWER_RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy that has taken over its payment's overdue claim has this long to hear its other grants. Nobody resolves its ticket sooner, unless
+/// its renewals stop.
+pub const TIME_TO_TAKE_OVER: Duration = Duration::from_millis(1500);
 /// How often a validator renews the claims of attempts whose dry runs met a slow log.
 pub const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader whose log has applied nothing for this long, though writes are waiting, says in dry runs that it is slow.
@@ -194,6 +197,7 @@ const _: () = {
     let resolved = noticed + 2 * longest_election + ms(DETOUR_AFTER) + 2 * ms(RESEND_AFTER);
     assert!(resolved < ms(CLAIM_LIMIT), "an abandoned claim must be resolved within the promised time");
 
+    assert!(ms(TIME_TO_TAKE_OVER) < ms(RESOLVE_AFTER), "a claim that is taken over must not begin anew");
     assert!(noticed + ms(DETOUR_AFTER) < ms(FOLLOWER_RESOLVES_AFTER), "a leader must get its turn first");
     assert!(
         ms(FOLLOWER_RESOLVES_AFTER) + 3 * ms(FOLLOWER_RESOLVE_INTERVAL) + ms(DETOUR_AFTER) < ms(CLAIM_LIMIT),

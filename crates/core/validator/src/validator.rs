@@ -217,6 +217,8 @@ impl Validator {
             coins.insert(coin);
         } else if !self.shard_client.is_down(now, payment.prefix()) {
             self.resolving.insert((payment, ticket), self.tasks.vacant_key());
+            // A claim is often left because a node has died, and that node may have led the home too.
+            self.shard_client.probe_unless_heard(now, payment.prefix());
             self.start(now, None, ClientId(0), |world| {
                 let op = Op::Write(Write::Abort { payment, ticket });
                 world.emit(Effect::Ask {

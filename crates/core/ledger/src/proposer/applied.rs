@@ -106,11 +106,8 @@ impl Proposer {
             (Step::Claim(claim), ShardReply::Claimed { watermark }) => {
                 self.contests.note_holder(claim.coin, sender.waiting.seniority);
                 if sender.waiting.is_slowed {
-                    self.contests.note_slowed(
-                        claim.coin,
-                        claim.ticket,
-                        self.claim_age(state, &claim.coin, now),
-                    );
+                    let age = self.claim_age(state, &claim.coin, now);
+                    self.contests.note_slowed(claim.coin, claim.ticket, age, self.tuning.resolve_after);
                 }
                 self.growth.note_claimed(sender.client, &state.makers, claim.tag);
                 self.grant(&sender, claim, watermark);

@@ -19,12 +19,13 @@ use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::RESOLVE_AWAITED_AFTER;
+use tollgate_topology::timeouts::{RESOLVE_AWAITED_AFTER, TIME_TO_TAKE_OVER};
 use tollgate_topology::{IdRange, Now};
 
 use super::parking::{Awaited, Parked};
 use super::{PendingWrite, Proposer, coin_at, find_taken, payment_of};
-use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
+use crate::state::Claim;
+use crate::{LedgerTuning, Obstacle, ShardReply, ShardState, Ticket, Write};
 
 /// Contested coins are kept in two generations, which last this long each. So a coin stays contested for one to two
 /// generations after its last conflict.
@@ -102,9 +103,17 @@ struct Favourite {
 /// A ticket on the claim that has met a slow log. Its times are ages of the claim.
 pub(super) struct SlowedTicket {
     ticket: Ticket,
-    pub joined: Duration,
+    joined: Duration,
+    until: Duration,
     /// When its validator last showed that it is alive.
-    pub renewed: Duration,
+    renewed: Duration,
+}
+
+impl SlowedTicket {
+    /// Whether it keeps a claim of this age from being resolved.
+    pub fn has_time(&self, age: Duration, tuning: &LedgerTuning) -> bool {
+        age < self.until && age < self.renewed + tuning.resolve_awaited_after
+    }
 }
 
 impl Contests {
@@ -117,11 +126,18 @@ impl Contests {
         self.get(coin).map_or(&[], |holder| &holder.slowed)
     }
 
-    pub fn note_slowed(&mut self, coin: CoinId, ticket: Ticket, age: Duration) {
+    /// A ticket that joins a claim which is already overdue gets no time, or a series of them could keep the claim for ever. Only the one that
+    /// has [taken it over](Proposer::may_take_over) has time to hear its other grants.
+    pub fn note_slowed(&mut self, coin: CoinId, ticket: Ticket, age: Duration, resolve_after: Duration) {
         let slowed = &mut self.mark(coin).slowed;
+        let time = match age < resolve_after {
+            true => resolve_after,
+            false if slowed.iter().all(|it| it.joined.is_zero()) => TIME_TO_TAKE_OVER,
+            false => Duration::ZERO,
+        };
         // A copy of the Claim earns no more time.
         if slowed.iter().all(|it| it.ticket != ticket) {
-            slowed.push(SlowedTicket { ticket, joined: age, renewed: age });
+            slowed.push(SlowedTicket { ticket, joined: age, until: age + time, renewed: age });
         }
     }
 
@@ -258,9 +274,18 @@ impl Proposer {
             reached("proposer: an attempt gave way to the favourite");
             return refuse(Obstacle::Held { holder });
         }
+        let may_take_over = claim.is_some_and(|claim| self.may_take_over(pending, claim));
         if pending.is_dry_run {
             if !is_cautious(pending) {
                 self.contests.mark(coin);
+            }
+            // The copy that has asked first may be in another shard's log already, so a later one must not displace it.
+            let favourite = self.contests.favourite(&coin).map(|it| it.payment);
+            if favourite == Some(payment) && self.pace.is_slow(pending.arrived) {
+                return refuse(Obstacle::Held { holder: payment });
+            }
+            if may_take_over {
+                return Ok(());
             }
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
             // holding no claims. Likewise if a queued Commit is about to spend the coin. On a slow log, also wait for
@@ -278,7 +303,11 @@ impl Proposer {
             return refuse(Obstacle::Held { holder: payment });
         }
         self.favour(pending, holder);
-        // A ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
+        if may_take_over && self.is_favourite(pending) {
+            reached("proposer: a copy took over an abandoned claim");
+            return judged;
+        }
+        // Any other ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
         // those would outlast the promise, so the ticket waits for the claim to end.
         if holder == Some(payment)
             && self.pace.is_slow(pending.arrived)
@@ -307,6 +336,20 @@ impl Proposer {
         } else {
             judged
         }
+    }
+
+    /// Whether a copy may join the claim that an earlier attempt at its payment has abandoned on a slow log. It then needs two writes. If it
+    /// waited for the Abort and the Release, it would need four. The claim then lasts for three writes and not two, so only one copy may.
+    fn may_take_over(&self, pending: &PendingWrite, claim: &Claim) -> bool {
+        let age = claim.age(pending.arrived);
+        let is_idle_founder = |it: &SlowedTicket| it.joined.is_zero() && !it.has_time(age, &self.tuning);
+        payment_of(&pending.write) == Some(claim.holder)
+            && self.pace.is_slow(pending.arrived)
+            && self.pace.has_time_for(3)
+            && claim.tickets.len() == 1
+            && self.busy.taker(&claim.coin).is_none()
+            && age >= self.tuning.resolve_awaited_after
+            && self.contests.slowed(&claim.coin).iter().all(is_idle_founder)
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.

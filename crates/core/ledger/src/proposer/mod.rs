@@ -36,7 +36,7 @@ use self::arrivals::Arrivals;
 use self::backlog::Backlog;
 use self::busy::BusyCoins;
 pub(crate) use self::capacity::{Capacity, Ceiling};
-use self::contest::{Contests, SlowedTicket};
+use self::contest::Contests;
 use self::drain::Drain;
 pub use self::offered::OfferStats;
 use self::offered::{Granters, Offerer};
@@ -708,19 +708,13 @@ impl Proposer {
 
     /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried while its
     /// validator lives, or every holder in turn would be aborted before it could commit. Its time runs from when it
-    /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it,
-    /// and one that joins a claim which is already overdue gets no time, or a series of them could keep the claim for ever.
+    /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
         let is_due = age >= resolve_after
             || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
             || self.contests.favourite_waits(&coin);
-        let has_time = |it: &SlowedTicket| {
-            it.joined < resolve_after
-                && age < it.joined + resolve_after
-                && age < it.renewed + resolve_awaited_after
-        };
-        is_due && !self.contests.slowed(&coin).iter().any(has_time)
+        is_due && !self.contests.slowed(&coin).iter().any(|it| it.has_time(age, &self.tuning))
     }
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.

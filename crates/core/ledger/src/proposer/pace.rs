@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollgate_payment::RetryReason;
 use tollgate_topology::Now;
-use tollgate_topology::timeouts::{LOG_HUNG_AFTER, LOG_SLOW_AFTER, LOG_SLOW_FOR, VERY_SLOW_WRITE};
+use tollgate_topology::timeouts::{CLAIM_LIMIT, LOG_HUNG_AFTER, LOG_SLOW_AFTER, LOG_SLOW_FOR, VERY_SLOW_WRITE};
 
 use crate::ShardReply;
 
@@ -23,7 +23,8 @@ pub(super) struct LogPace {
     /// Since when writes have been queued and no entry has been applied.
     stalled_since: Option<Now>,
     slow_until: Now,
-    is_on_slow_node: bool,
+    /// How long a write takes with no queue.
+    write_time: Duration,
 }
 
 impl LogPace {
@@ -35,11 +36,16 @@ impl LogPace {
     }
 
     pub fn set_write_time(&mut self, write_time: Duration) {
-        self.is_on_slow_node = write_time > VERY_SLOW_WRITE;
+        self.write_time = write_time;
     }
 
     pub fn is_slow(&self, now: Now) -> bool {
-        self.is_on_slow_node || now < self.slow_until
+        self.write_time > VERY_SLOW_WRITE || now < self.slow_until
+    }
+
+    /// Whether so many writes in a row fit into the time that a claim may last.
+    pub fn has_time_for(&self, writes: u32) -> bool {
+        writes * self.write_time <= CLAIM_LIMIT
     }
 
     pub fn note_applied(&mut self) {

@@ -21,11 +21,18 @@ pub(crate) struct Claim {
     pub tickets: SmallVec<[Ticket; 1]>,
     /// When this replica's periodic scan first found the claim, or `u64::MAX`. This is not replicated.
     seen_ns: u64,
+    /// Its age when that scan first found its last ticket, or `u32::MAX`.
+    joined_ms: u32,
 }
 
 impl Claim {
     pub fn age(&self, now: Now) -> Now {
         now.saturating_sub(Now::from_nanos(self.seen_ns))
+    }
+
+    /// Whether this ticket has joined the claim within the last `time`, and no other has since.
+    pub fn is_newcomer(&self, now: Now, ticket: Ticket, time: Now) -> bool {
+        self.tickets.last() == Some(&ticket) && self.age(now) < Now::from_millis(self.joined_ms.into()) + time
     }
 }
 
@@ -60,12 +67,13 @@ impl Claims {
     /// Returns whether the claim is new.
     #[inline]
     pub fn add(&mut self, &ClaimStep { payment: holder, ticket, coin, tag, amount }: &ClaimStep) -> bool {
-        let new = || Claim { coin, amount, holder, tickets: SmallVec::from_buf([ticket]), seen_ns: u64::MAX };
+        let new = || Claim { coin, amount, holder, tickets: SmallVec::from_buf([ticket]), seen_ns: u64::MAX, joined_ms: 0 };
         let (claim, is_new) = self.0.find_or_insert(tag, new);
         if !is_new {
             assert_eq!((claim.holder, claim.coin), (holder, coin), "a coin was claimed for two payments");
             if !claim.tickets.contains(&ticket) {
                 claim.tickets.push(ticket);
+                claim.joined_ms = u32::MAX;
             }
         }
         is_new
@@ -98,6 +106,9 @@ impl Claims {
         let [now_ns, since_ns] = [now, since].map(|it| it.as_nanos() as u64);
         self.0.iter_mut().filter_map(move |(_, claim)| {
             claim.seen_ns = claim.seen_ns.min(since_ns);
+            if claim.joined_ms == u32::MAX {
+                claim.joined_ms = claim.age(now).as_millis().try_into().unwrap_or(0);
+            }
             (claim.seen_ns < now_ns).then_some(&*claim)
         })
     }

@@ -7,7 +7,7 @@ use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Input, Payment, RetryReason};
 
 use crate::refused;
-use crate::support::{TestLeader, claim, commit, is_claimed, mint, pay, release, ticket};
+use crate::support::{TestLeader, abort, claim, commit, is_claimed, mint, pay, release, ticket};
 
 /// An attempt that has passed a dry run and may hold other claims.
 fn after_dry_run(seniority: u64) -> Waiting {
@@ -449,4 +449,59 @@ fn cautious_copies_of_a_lone_payment_are_not_reported_as_a_contest() {
         leader.call(release(payment.input(0), time_us));
     }
     assert!(leader.shard.stats().longest_claim < Duration::from_secs(1));
+}
+
+/// A slow leader whose payment's claim, under ticket 10, was abandoned 4 s ago.
+fn beside_an_abandoned_claim() -> (TestLeader, Payment) {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    leader.shard.set_write_time(Duration::from_secs(1));
+    assert!(is_claimed(leader.call(claim(&payment, 10))));
+    leader.wait(100);
+    assert_eq!(leader.wait(4000).len(), 1);
+    (leader, payment)
+}
+
+fn take_over(leader: &mut TestLeader, payment: &Payment, time_us: u64) -> bool {
+    let call = leader.send_with(claim(payment, time_us), Waiting { is_slowed: true, ..after_dry_run(time_us) });
+    leader.wait(100);
+    leader.shard.begin_turn();
+    leader.round();
+    is_claimed(leader.reply(call))
+}
+
+#[test]
+fn on_a_slow_log_one_copy_takes_over_an_abandoned_claim_for_a_short_time() {
+    let (mut leader, payment) = beside_an_abandoned_claim();
+    assert_eq!(leader.first_reply(dry_run(&payment, 12)), Some(ShardReply::GrantedSlowly));
+    assert!(take_over(&mut leader, &payment, 12));
+    leader.call(release(payment.input(0), 10));
+    assert_eq!(wait_and_renew(&mut leader, 1400, payment.input(0), 12), []);
+    assert_ne!(wait_and_renew(&mut leader, 200, payment.input(0), 12), []);
+    leader.wait(1000);
+    assert!(!take_over(&mut leader, &payment, 11), "a series of copies could keep the coin for ever");
+}
+
+#[test]
+fn a_follower_gives_a_ticket_that_has_just_joined_an_old_claim_the_same_time() {
+    let (mut leader, payment) = beside_an_abandoned_claim();
+    leader.wait(1000);
+    assert!(take_over(&mut leader, &payment, 12));
+    leader.shard.lead(Duration::ZERO, false);
+    let mut stale_after = |ms| Vec::from_iter(leader.wait(ms).into_iter().map(|it| it.ticket));
+    assert_eq!(stale_after(100), [ticket(10)]);
+    assert_eq!(stale_after(1500), [ticket(10), ticket(12)]);
+}
+
+#[test]
+fn a_dry_run_is_told_of_the_floor_that_is_about_to_be_raised() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(0), 1);
+    leader.call(abort(&pay(payment.input(0), 2), 50));
+    leader.wait(10_000);
+    let replies = [49, 51].map(|time_us| {
+        let Op::Write(write) = commit(&payment, time_us) else { unreachable!("a Commit is a write") };
+        leader.first_reply(Op::DryRun(write))
+    });
+    assert_eq!(replies, [Some(ShardReply::Dead { floor: ticket(50) }), Some(ShardReply::Granted)]);
 }

@@ -466,6 +466,13 @@ impl<T: Copy> ShardClient<T> {
         }
     }
 
+    /// A shard that has had no call lately is not watched, so its leader in the map may be long dead.
+    pub fn probe_unless_heard(&mut self, now: Now, prefix: u32) {
+        if !self.healths.contains_key(&self.map.route(prefix).group) {
+            self.probe(now, prefix);
+        }
+    }
+
     pub fn probe(&mut self, now: Now, prefix: u32) {
         let route = self.map.route(prefix);
         if self.healths.entry(route.group).or_default().take_probe(now, restraint(self.map.routes().len())) {
@@ -513,8 +520,9 @@ impl<T: Copy> ShardClient<T> {
         let healths = Vec::from_iter(routes.iter().map(|route| self.healths.get(&route.group)));
         for (place, call) in &self.calls.singles {
             let position = self.map.position(call.prefix);
-            if call.owed_since.is_some() {
-                *owed[position].get_or_insert(0) += usize::from(!call.parked);
+            // An Offer is owed nothing yet, but its attempt will need the home's leader.
+            if call.owed_since.is_some() || RequestKind::of(&call.request.op) == RequestKind::Offer {
+                *owed[position].get_or_insert(0) += usize::from(call.owed_since.is_some() && !call.parked);
             }
             let is = |state: &dyn Fn(&ShardHealth) -> bool| healths[position].is_some_and(state);
             // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the

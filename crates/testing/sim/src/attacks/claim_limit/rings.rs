@@ -114,11 +114,20 @@ fn the_first_seeds_of_rings_are_decided_in_time_around_a_death() {
     assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
 }
 
+/// A copy takes over the claims that the death has stranded. If it waited for their Abort and Release, the slowest would take over 9 s.
+#[test]
+fn a_resent_payment_needs_only_the_election_and_two_writes() {
+    let longest_lone = |seed| run(seed, |it| play(it, 400, Some(LOAD_FOR / 2)))[0].iter().max().copied();
+    let mut longest: Vec<_> = (0..8).into_par_iter().map(longest_lone).collect();
+    longest.sort_unstable();
+    assert!(longest[5] < Some(Duration::from_secs(8)), "{longest:?}");
+}
+
 /// Few seeds show the bug, and it stops at the first.
 #[test]
 fn rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses() {
     known_bug("rivals-on-slow-disks", "a valid spend was undecided", || {
-        (0..200).into_par_iter().panic_fuse().for_each(|seed| {
+        (0..2000).into_par_iter().panic_fuse().for_each(|seed| {
             let longest = times_around_a_death(seed).into_iter().max();
             assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
         })

@@ -404,6 +404,10 @@ impl Model for ModelCase {
                         let replies = grants.map(|grant| ShardReply::Claimed { watermark: grant.watermark });
                         actions.extend(replies.map(|reply| Action::Hear(number, *call, reply)));
                     }
+                    // A leader says so of a ticket that is alive, if it is about to raise its floor.
+                    Op::DryRun(Write::Commit { ticket, .. }) => {
+                        actions.push(Action::Hear(number, *call, ShardReply::Dead { floor: ticket }))
+                    }
                     Op::Write(Write::Commit { .. }) if self.offers => {
                         actions.push(Action::Hear(number, *call, ShardReply::NoOffer))
                     }
