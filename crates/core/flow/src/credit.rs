@@ -117,6 +117,10 @@ pub struct UsualWrite {
     /// Since the last tick: all replies, and how many of them came from busy leaders.
     replies: Replies,
     from_busy: usize,
+    /// Since the last tick: the shards that have replied, and how many of them were pressed.
+    shards: (u32, u32),
+    /// The share of such shards, as a mean over a few ticks.
+    pub pressed_share: f32,
     /// Until then the cluster counts as loaded, since some leader has been busy.
     loaded_until: Duration,
 }
@@ -125,6 +129,9 @@ impl UsualWrite {
     /// Call it after every shard's [`Credit::tick`].
     pub fn tick(&mut self) {
         let (replies, from_busy) = (std::mem::take(&mut self.replies), std::mem::take(&mut self.from_busy));
+        if let (all @ 1.., pressed) = std::mem::take(&mut self.shards) {
+            self.pressed_share += (pressed as f32 / all as f32 - self.pressed_share) / 2.0;
+        }
         let Some(mean) = replies.mean_write() else { return };
         if mean < self.time {
             self.time -= (self.time - mean) * replies.writes.min(64) / 256;
@@ -133,9 +140,15 @@ impl UsualWrite {
         }
     }
 
-    /// A write that takes longer has queued.
+    /// A write that takes longer is late.
     fn longest(&self) -> Duration {
-        self.local.max(self.time * 5 / 4) + QUEUEING
+        self.local.max(self.time * 5 / 4) + QUEUEING.mul_f32(crate::switch!("TG_QUEUE", 50.0) / 50.0)
+    }
+
+    /// A write that takes longer has queued too long.
+    fn tolerated(&self) -> Duration {
+        let extra = Duration::from_millis(crate::switch!("TG_FEW", 0.0) as u64);
+        self.longest() + if self.pressed_share < 0.5 { extra } else { Duration::ZERO }
     }
 }
 
@@ -236,7 +249,9 @@ impl Credit {
         self.rate = (kept * self.rate.0 + replies.count as f32, kept * self.rate.1 + gap.as_secs_f32());
         let per_s = self.rate.0 / self.rate.1.max(1e-3);
 
-        let has_queued = is_busy && replies.mean_write() > Some(usual.longest());
+        let is_pressed = is_busy && (replies.mean_write() > Some(usual.longest()) || self.is_wanted());
+        usual.shards = (usual.shards.0 + 1, usual.shards.1 + u32::from(is_pressed));
+        let has_queued = is_busy && replies.mean_write() > Some(usual.tolerated());
         let is_slow = self.periods.slow == SLOW_PERIODS;
         let Some(window) = &mut self.window else {
             let (span, cause) =
@@ -248,11 +263,16 @@ impl Credit {
         window.span = match has_queued {
             true => window
                 .span
-                .min(FIRST_SPAN.max(usual.longest()))
+                .min(FIRST_SPAN.max(usual.tolerated()))
                 .div_f32(1.0 + gap.div_duration_f32(SPAN_HALVED_IN)),
             false => window.span.mul_f32(1.0 + gap.div_duration_f32(SPAN_DOUBLED_IN)),
         }
-        .max(usual.longest() / 2)
+        .max(usual.tolerated().mul_f32(crate::switch!("TG_LEAST", 0.5)))
+        .max(replies.mean_write().unwrap_or_default().mul_f32(match has_queued {
+            true => crate::switch!("TG_DOWN", 0.0),
+            false if !is_busy => crate::switch!("TG_UP", 0.0),
+            false => crate::switch!("TG_UPB", 0.0),
+        }))
         .min(LONGEST_SPAN);
         let earned = per_s * window.span.as_secs_f32();
         if has_queued || is_slow {
@@ -320,9 +340,9 @@ impl Window {
         self.wanted_at.take_if(|at| now >= *at + LIMIT_LINGERS);
         let is_pressed = self.cause == Cause::Pressure;
         // With spare calls that grow as the root of the others, a validator that has few gains on one that has many.
-        let calls = self.calls + if is_pressed { self.calls.sqrt() + 1.0 } else { spare as f32 };
+        let calls = self.calls + if is_pressed { self.calls.sqrt() * crate::switch!("TG_ROOT", 1.0) + 1.0 } else { spare as f32 };
         let is_patient = !is_pressed || self.full_for < PATIENCE;
-        let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
+        let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls * (crate::switch!("TG_LINE", 1000.0) / 1e3 / self.span.as_secs_f32()).min(1.0) };
         let limit =
             Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false };
         (!is_pressed || self.wanted_at.is_some() || 2 * open >= limit.calls).then_some(limit)

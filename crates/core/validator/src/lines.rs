@@ -89,7 +89,7 @@ impl Lines {
 
     /// Whether payments wait for most shards, because those have busy leaders. One slow shard or team never makes that so.
     pub fn are_general<T: Copy>(&self, shards: &ShardClient<T>) -> bool {
-        let half = shards.map().routes().len() / 2;
+        let half = (shards.map().routes().len() as f32 * if shards.usual_write.pressed_share > tollgate_flow::switch!("TG_MOST", 0.75) { tollgate_flow::switch!("TG_GEN", 0.5) } else { 0.5 }) as usize;
         let is_pressed = |first: &&u32| cause_at(**first, shards) == Cause::Pressure;
         self.by_shard.len() > half && self.by_shard.keys().filter(is_pressed).count() > half
     }

@@ -24,6 +24,8 @@ pub struct Processor {
     /// When the turn that is under way began, and its input.
     turn: Option<(Time, Vec<SimInput>)>,
     busyness: Busyness,
+    /// What each turn takes besides, as on a starved machine or one with very many shards.
+    pub overhead: Duration,
 }
 
 impl Processor {
@@ -62,7 +64,7 @@ impl World {
         let Some(process) = Self::process_at(&mut self.servers, place) else { return };
         let processor = &mut process.threads[place.lane].processor;
         let inputs = std::mem::take(&mut processor.waiting);
-        let time = request_time.mul_f64(TURN + inputs.iter().map(cost).sum::<f64>());
+        let time = processor.overhead + request_time.mul_f64(TURN + inputs.iter().map(cost).sum::<f64>());
         processor.turn = Some((self.event_queue.now(), inputs));
         self.event_queue.plan(time, Event::EndTurn(place));
     }

@@ -254,7 +254,7 @@ impl<T: Copy> ShardClient<T> {
         if let Some(BatchedCall { request, to: (_, group), .. }) = self.calls.take_batched(call) {
             let (sent, period) =
                 (self.batches.sent(request), &mut self.quiet_claims[self.map.position(group.first())]);
-            period.count(Some(now - sent));
+            period.count(Some((now - sent).div_f32(tollgate_flow::switch!("TG_HALF", 1.0))));
             period.reach(sent);
         } else if self.calls.purpose(call).is_some() {
             self.calls.remove_single(call);
@@ -344,7 +344,8 @@ impl<T: Copy> ShardClient<T> {
     ) {
         let logged = kind != RequestKind::Unlogged
             && matches!(reply, ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted);
-        self.replies.count(owed_since.filter(|_| logged).map(|since| now - since));
+        let writes = if kind == RequestKind::QuietClaim { tollgate_flow::switch!("TG_HALF", 1.0) } else { 1.0 };
+        self.replies.count(owed_since.filter(|_| logged).map(|since| (now - since).div_f32(writes)));
         if let Some(sent) = sent.filter(|_| logged) {
             self.replies.reach(sent);
         }

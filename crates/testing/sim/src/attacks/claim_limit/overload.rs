@@ -45,6 +45,7 @@ struct Load {
     seconds: Vec<Second>,
     claims: ClaimAges,
     made: usize,
+    stalls: bool,
 }
 
 impl Load {
@@ -61,7 +62,7 @@ impl Load {
         coins.shuffle(&mut StdRng::seed_from_u64(script.world.rng.bits()));
         script.world.servers.iter_mut().for_each(|it| it.request_time = Some(REQUEST_TIME));
         let (queues, open, seconds, claims) = Default::default();
-        Self { coins, queues, open, seconds, claims, made: 0 }
+        Self { coins, queues, open, seconds, claims, made: 0, stalls: false }
     }
 
     /// Offers so many percent of the capacity, and returns the numbers of those seconds.
@@ -78,6 +79,14 @@ impl Load {
                     self.made += 1;
                     let server = followers[self.made % followers.len()];
                     self.queues.entry(server).or_default().push_back((now(script), payment));
+                }
+                if self.stalls && step % 50 == 0 {
+                    let hop = script.world.rng.pick(&[3, 3, 3, 6, 6, 12, 25]);
+                    script.world.mix.conditions = NetworkConditions::in_order(Duration::from_millis(hop));
+                    for server in &mut script.world.servers {
+                        let factor = script.world.rng.pick(&[1, 1, 1, 1, 1, 1, 1, 1, 1, 3]);
+                        server.request_time = Some(factor * REQUEST_TIME);
+                    }
                 }
                 self.admit(script);
                 script.wait(STEP);
@@ -298,4 +307,35 @@ fn claims_end_amid_an_overload_of_very_slow_machines() {
     known_bug("aborts-swamp-a-starved-leader", "outlasted its limit", || {
         (0..400).into_par_iter().panic_fuse().for_each(|seed| play_random_faults(seed, 10))
     });
+}
+
+#[test]
+#[ignore = "scratch"]
+fn scratch_credit() {
+    let only = std::env::var("ONLY").unwrap_or_default();
+    let cases = ["surge", "one70", "all70", "stalls70", "stalls200", "death", "hops200", "disks200", "quarter"];
+    let lines: Vec<_> = cases.into_par_iter().filter(|it| it.contains(&only)).map(|case| {
+        let mut line = String::new();
+        run_seed(0, if case == "far200" { 13 } else { 1 }, 12 * CAPACITY, |script, load| {
+            load.offer(script, 60, 1);
+            let percent = if case.ends_with("200") || case == "surge" { 200 } else if case.ends_with("70") { 70 } else if case == "death" { 90 } else if case == "quarter" { 80 } else { 85 };
+            if case.starts_with("hops") || case == "disks200" { load.offer(script, percent, 1); }
+            match case {
+                "hops85" | "hops200" => script.world.mix.conditions = NetworkConditions::in_order(Duration::from_millis(20)),
+                "death" => script.world.crash(servers(script, true)[0]),
+                "disks200" => (0..9).for_each(|server| script.world.delay_syncs(server, Duration::from_millis(60))),
+                "quarter" => { let leader = servers(script, true)[0]; script.world.servers[leader].request_time = Some(4 * REQUEST_TIME) }
+                "one70" | "all70" => for server in servers(script, true).into_iter().take(if case == "one70" { 1 } else { 3 }) {
+                    script.world.servers[server].process.as_mut().unwrap().threads[0].processor.overhead = Duration::from_millis(if case == "one70" { 15 } else { 8 });
+                },
+                "stalls70" | "stalls200" => load.stalls = true,
+                _ => {}
+            }
+            let seconds = load.offer(script, percent, 4);
+            let late = seconds.start + 2..seconds.end;
+            line = format!("{case} {}%/{}% r{} {}/{} late {}/{}", load.goodput(seconds.clone()), load.goodput(late.clone()), load.seconds[seconds.clone()].iter().map(|it| it.refused).sum::<usize>() / 60 / 4, load.wait_ms(seconds.clone(), 50), load.wait_ms(seconds, 99), load.wait_ms(late.clone(), 50), load.wait_ms(late, 99));
+        });
+        line
+    }).collect();
+    println!("RESULT {}", lines.join(" | "));
 }
