@@ -60,6 +60,7 @@ pub struct Limit {
     pub line: usize,
     pub cause: Cause,
     was_used_up: bool,
+    is_silent: bool,
 }
 
 impl Limit {
@@ -70,6 +71,14 @@ impl Limit {
     /// Whether it has been used up since the tick that set it.
     pub fn was_used_up(&self) -> bool {
         self.was_used_up || self.is_used_up()
+    }
+
+    /// Counts a call that goes before all payments, unless a busy leader has twice its limit already. It might be deposed for one long turn.
+    /// So might its successor, so a silent shard is sent none to wait for that.
+    pub fn overdraw(&mut self) -> bool {
+        let may = self.cause != Cause::Pressure || self.open < if self.is_silent { 1 } else { 2 * self.calls };
+        self.open += usize::from(may);
+        may
     }
 
     /// Ends so many calls, and returns whether that has made room where there was none.
@@ -241,7 +250,7 @@ impl Credit {
         {
             window.calls = 1.5 * window.calls + 1.0;
         }
-        self.window.as_mut()?.limit(now, open, spare)
+        self.window.as_mut()?.limit(now, (open, silence), spare)
     }
 
     fn sample(&mut self, now: Duration, usual: &mut UsualWrite) {
@@ -338,7 +347,7 @@ impl Window {
     }
 
     /// A busy leader's limit is left out while it is far from being reached, since a limit makes its shard's payments cost more.
-    fn limit(&mut self, now: Duration, open: usize, spare: usize) -> Option<Limit> {
+    fn limit(&mut self, now: Duration, (open, silence): (usize, Duration), spare: usize) -> Option<Limit> {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         self.full_for = match self.wanted_at == Some(now) {
             true => (self.full_for + elapsed).min(2 * PATIENCE),
@@ -351,7 +360,7 @@ impl Window {
         let is_patient = !is_pressed || self.full_for < PATIENCE;
         let line = if is_patient { calls * PATIENCE.div_duration_f32(self.span) } else { calls };
         let limit =
-            Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false };
-        (!is_pressed || self.wanted_at.is_some() || 2 * open >= limit.calls).then_some(limit)
+            Limit { calls: calls as usize, open, line: line as usize, cause: self.cause, was_used_up: false, is_silent: silence >= STANDING_DELAY };
+        (!is_pressed || self.wanted_at.is_some() || 2 * open >= limit.calls || limit.is_silent).then_some(limit)
     }
 }

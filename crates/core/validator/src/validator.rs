@@ -210,12 +210,12 @@ impl Validator {
     }
 
     /// Asks the home to abort the ticket, then settles or releases according to its reply. A timer only starts
-    /// this; the outcome is always the home's decision.
+    /// this; the outcome is always the home's decision. It may do nothing, since the coin's shard asks again until the claim has ended.
     pub fn resolve(&mut self, now: Now, StaleTicket { coin, payment, ticket }: StaleTicket) {
         let task = self.resolving.get(&(payment, ticket)).map(|&place| &mut self.tasks[place].work);
         if let Some(TaskKind::Resolve { coins, .. }) = task {
             coins.insert(coin);
-        } else if !self.shard_client.is_down(now, payment.prefix()) {
+        } else if !self.shard_client.is_down(now, payment.prefix()) && self.shard_client.overdraw(payment.prefix()) {
             self.resolving.insert((payment, ticket), self.tasks.vacant_key());
             // A claim is often left because a node has died, and that node may have led the home too.
             self.shard_client.probe_unless_heard(now, payment.prefix());

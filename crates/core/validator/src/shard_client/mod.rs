@@ -167,6 +167,11 @@ impl<T: Copy> ShardClient<T> {
         full.map_or(Ok(()), |first| Err((first, RetryReason::Overloaded)))
     }
 
+    /// Counts a call that ends claims, unless the shard with this prefix could not bear it.
+    pub fn overdraw(&mut self, prefix: u32) -> bool {
+        self.limit_of(prefix).and_then(|at| self.limits[at].1.as_mut()).is_none_or(Limit::overdraw)
+    }
+
     /// The shards that take no new work just now, in ID order. One that is down has no limit.
     pub fn without_room(&self) -> impl Iterator<Item = (IdRange, Option<Limit>)> {
         self.limits.iter().copied().filter(|(_, limit)| limit.is_none_or(|it| it.is_used_up()))

@@ -316,3 +316,12 @@ fn claims_end_amid_an_overload_of_very_slow_machines() {
         (0..400).into_par_iter().panic_fuse().for_each(|seed| play_random_faults(seed, 10))
     });
 }
+
+#[test]
+#[ignore = "scratch"]
+fn scratch_swamp() {
+    let [from, to] = ["FROM", "TO"].map(|it| std::env::var(it).unwrap().parse::<u64>().unwrap());
+    if to == from + 1 { tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_ansi(false).init(); }
+    let bad: Vec<_> = (from..to).into_par_iter().filter_map(|seed| std::panic::catch_unwind(|| play_random_faults(seed, 10)).err().map(|e| (seed, e.downcast_ref::<&str>().map(|it| it[..9].to_string())))).collect();
+    println!("RESULT {bad:?}");
+}
