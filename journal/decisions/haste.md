@@ -29,14 +29,16 @@ A payment with a claim waits for three rounds of up to 4 ms, and for a gap of 1.
 - Our first version had 13 ms at 1,200 to 1,250 µs. The aim of [three cores](fixed-costs.md) at this rate is now further off: the servers take about eight. We chose the wait, since those cores are idle.
 
 **The rule as it landed met 13 ms in one run of four.** At 61703f3e, for 8 s each, p50 was 7.5, 10.4, 11.5 and 6.4 ms, and p99 18.8, 21.1, 21.9 and 12.0. The seconds with a median under 7 ms had a p99 of 9.7 to 15.3.
-In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. The next step is to go by the present one.
+In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. Haste now goes by the present one, which we have not timed.
 
 ## In detail: when a node is in haste
 
-Four times a second, a node of at least four cores looks at the bytes that it has sent its peers, and at its [slowness](slowness.md). Haste ends at once at 8 MB a second or 3 ms. It begins after a second under 60% of both.
+Four times a second, a node of at least four cores looks at the bytes that it has sent its peers, at its present [slowness](slowness.md), and at its machine's idle time. Haste ends at once at 8 MB a second, 3 ms or 60% busy. It begins after a second under three fifths of each.
 So a node under load pays nothing for it, and neither does one whose machine or disk is full. The beat is not changed.
 
-We thought of going by the share of the cores in use. That would have raised the CPU of every middling load until it reached the share.
+The idle time came later. Slowness rises only once a machine is full, so thirty quiet clusters on one machine would each spend CPU that the others need. **On an idle machine, haste still costs half as much CPU again as deabbc1e.** The table shows no setting that has the wait without that.
+
+We thought of going by the share of the cores in use alone. That would have raised the CPU of every middling load until it reached the share.
 
 ## Capacity
 

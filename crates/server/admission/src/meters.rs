@@ -25,6 +25,8 @@ pub struct Meters {
     pub accepted: Mutex<Histogram>,
     /// The latest measure of the node's slowness.
     pub slowness_us: AtomicU32,
+    /// The same without its memory of earlier seconds, or a bad link.
+    pub present_slowness_us: AtomicU32,
     /// How long input must expect to wait for the busiest lane.
     pub lane_wait_us: AtomicU32,
     /// Whether the node waits far longer for a processor than most of its peers.

@@ -6,6 +6,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use procfs::{Current, Uptime};
 use tollgate_admission::Meters;
 use tollgate_mesh::Mesh;
 
@@ -16,7 +17,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const MOST_BYTES_PER_S: f64 = 8e6;
 /// It also ends when the node runs this late, since more turns and syncs would then only wait for the processors or the disk.
 const MOST_SLOWNESS: Duration = Duration::from_millis(3);
-/// It begins when both have stayed under this share of those, for so many reviews.
+/// And when other programs, or other nodes, keep more than this share of the machine's processors busy.
+const MOST_BUSY: f64 = 0.6;
+/// It begins when all three have stayed under this share of those, for so many reviews.
 const BEGINS_BELOW: f64 = 0.6;
 const CALM_REVIEWS: u32 = 4;
 
@@ -26,8 +29,9 @@ struct Haste {
 }
 
 impl Haste {
-    fn review(&mut self, bytes_per_s: f64, slowness: Duration) -> bool {
-        let load = (bytes_per_s / MOST_BYTES_PER_S).max(slowness.div_duration_f64(MOST_SLOWNESS));
+    fn review(&mut self, bytes_per_s: f64, slowness: Duration, busy_share: f64) -> bool {
+        let loads = [bytes_per_s / MOST_BYTES_PER_S, slowness.div_duration_f64(MOST_SLOWNESS), busy_share / MOST_BUSY];
+        let load = loads.into_iter().fold(0.0, f64::max);
         let limit = if self.calm_reviews == CALM_REVIEWS { 1.0 } else { BEGINS_BELOW };
         self.calm_reviews = if load < limit { CALM_REVIEWS.min(self.calm_reviews + 1) } else { 0 };
         self.calm_reviews == CALM_REVIEWS
@@ -36,12 +40,15 @@ impl Haste {
 
 pub async fn keep_reviewing(mesh: Arc<Mesh>, meters: Arc<Meters>) {
     let mut haste = Haste::default();
+    let processors = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+    let idle_s = || Uptime::current().ok().map(|it| it.idle);
     loop {
-        let (began, before) = (Instant::now(), mesh.stats().bytes_sent);
+        let (began, before, idle_before) = (Instant::now(), mesh.stats().bytes_sent, idle_s());
         tokio::time::sleep(REVIEW_EVERY).await;
         let bytes_per_s = (mesh.stats().bytes_sent - before) as f64 / began.elapsed().as_secs_f64();
-        let is_in_haste =
-            haste.review(bytes_per_s, Duration::from_micros(meters.slowness_us.load(Relaxed).into()));
+        let idle = idle_s().zip(idle_before).map(|(now, then)| (now - then) / began.elapsed().as_secs_f64());
+        let slowness = Duration::from_micros(meters.present_slowness_us.load(Relaxed).into());
+        let is_in_haste = haste.review(bytes_per_s, slowness, idle.map_or(0.0, |it| 1.0 - it / processors));
         meters.is_in_haste.store(is_in_haste, Relaxed);
         mesh.set_haste(is_in_haste);
     }
@@ -55,10 +62,17 @@ mod tests {
     fn haste_begins_after_a_calm_second_and_ends_at_the_first_sign_of_load() {
         let mut haste = Haste::default();
         let mut after = |reviews, megabytes: f64, slowness_ms| {
-            (0..reviews).fold(false, |_, _| haste.review(megabytes * 1e6, Duration::from_millis(slowness_ms)))
+            (0..reviews).fold(false, |_, _| haste.review(megabytes * 1e6, Duration::from_millis(slowness_ms), 0.0))
         };
         assert_eq!([after(3, 1.0, 1), after(1, 1.0, 1), after(9, 7.0, 2)], [false, true, true]);
         assert_eq!([after(1, 9.0, 1), after(9, 7.0, 1), after(4, 1.0, 1)], [false, false, true]);
         assert_eq!([after(1, 1.0, 4), after(9, 1.0, 2)], [false, false]);
+    }
+
+    #[test]
+    fn a_quiet_node_on_a_busy_machine_is_not_in_haste() {
+        let mut haste = Haste::default();
+        let after = [0.4, 0.3, 0.5, 0.7].map(|busy| (0..9).fold(false, |_, _| haste.review(0.0, Duration::ZERO, busy)));
+        assert_eq!(after, [false, true, true, false]);
     }
 }

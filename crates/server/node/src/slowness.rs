@@ -100,6 +100,7 @@ pub fn measure(
 
         let factor = if is_starved && !mesh.has_followers() { SPARED_FACTOR } else { 1 };
         let present = factor * (lateness.median() + syncs.median());
+        meters.present_slowness_us.store(Slowness::from(present).0, Relaxed);
         stated = fade(stated).max(present);
         stated_lateness = fade(stated_lateness).max(factor * lateness.median());
         is_starved = mesh.set_lateness(stated_lateness.into());
