@@ -33,7 +33,7 @@ impl v1::Answers {
         }
         let group =
             |(answer, tags): (ClientResponse, _)| v1::AnswerGroup { tags, answer: Some(answer.into()) };
-        Self { groups: groups.into_iter().map(group).collect(), slowness_us: 0 }
+        Self { groups: groups.into_iter().map(group).collect(), ..Self::default() }
     }
 
     pub fn unpack(self) -> Result<Vec<(Tag, ClientResponse)>, BadMessage> {

@@ -2,7 +2,8 @@
 //! batch.
 
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tollgate_api::Tag;
@@ -17,6 +18,8 @@ pub struct Meters {
     pub refusals: Mutex<Refusals>,
     /// From a request's arrival until it leaves the admission queue.
     pub queue: Mutex<Histogram>,
+    /// The same of late.
+    pub recent_queue: Mutex<RecentWait>,
     /// From then until a lane has it.
     pub signatures: Mutex<Histogram>,
     /// From then until it is answered.
@@ -33,6 +36,8 @@ pub struct Meters {
     pub is_starved: AtomicBool,
     /// Whether it has so much CPU to spare that nothing waits for a larger batch.
     pub is_in_haste: AtomicBool,
+    /// For how long its clients should gather a small batch.
+    pub gather_us: AtomicU32,
     /// Whether it leads a team, whose other members can take its clients.
     pub has_followers: AtomicBool,
 }
@@ -55,6 +60,26 @@ impl Meters {
             }
         }
         traffic
+    }
+}
+
+/// A mean over about the last tenth of a second. It falls when no requests come, so that clients which it drove away come back.
+#[derive(Default)]
+pub struct RecentWait(Option<(Instant, Duration)>);
+
+impl RecentWait {
+    const MEMORY: Duration = Duration::from_millis(100);
+
+    pub fn note(&mut self, now: Instant, wait: Duration) {
+        self.0 = Some((now, self.at(now) + wait.mul_f64(1.0 - self.kept(now))));
+    }
+
+    pub fn at(&self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(_, wait)| wait.mul_f64(self.kept(now)))
+    }
+
+    fn kept(&self, now: Instant) -> f64 {
+        self.0.map_or(0.0, |(then, _)| (-(now - then).div_duration_f64(Self::MEMORY)).exp())
     }
 }
 

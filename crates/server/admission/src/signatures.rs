@@ -2,7 +2,7 @@
 //! the lanes.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -93,6 +93,9 @@ impl SignatureChecker {
             let mut waits = self.admission.meters().queue.lock();
             parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
             drop(waits);
+            // Each stream counts once, so that one flood does not drive the other clients away.
+            let waited = parts.iter().map(|part| started - part.arrived).sum::<Duration>();
+            self.admission.meters().recent_queue.lock().note(started, waited / parts.len().max(1) as u32);
 
             let mut check = |parts: Vec<StreamBatch>, forged_share| {
                 batch.decode(parts, started, &self.screen.spent.read());

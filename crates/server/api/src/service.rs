@@ -74,6 +74,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// For how long clients are asked to gather a small batch, in microseconds.
+    fn gather_us(&self) -> u32 {
+        0
+    }
+
     /// False while the service is stuck, which gRPC's health check then reports.
     fn is_alive(&self) -> bool {
         true

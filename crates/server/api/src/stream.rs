@@ -24,6 +24,8 @@ use crate::server::when_woken;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);
+/// A question for the node's slowness gets no batch of its own so soon after another batch.
+const SLOWNESS_HOLDS_FOR: Duration = Duration::from_millis(50);
 
 /// What a stream is given when it opens.
 pub(crate) struct StreamSetup {
@@ -49,6 +51,8 @@ struct RequestStream {
     /// The memory of the refusals that wait, as a part of the client's quota for buffers.
     refusal_bytes: Share<ClientId>,
     opened: Instant,
+    /// When the node last stated its slowness.
+    stated: Option<Instant>,
     /// The decoder keeps its buffer for as long as the stream lasts.
     largest_batch_bytes: usize,
     unanswered: usize,
@@ -87,6 +91,7 @@ impl StreamSetup {
             refusals: RefusalPace::default(),
             refusal_bytes,
             opened: Instant::now(),
+            stated: None,
             largest_batch_bytes: 0,
             unanswered: 0,
             unanswered_look_ups: 0,
@@ -128,6 +133,10 @@ impl RequestStream {
                 }
                 () = async { sleep(Intake::RETRY_AFTER).await }, if !may_read => {}
                 batch = self.opening.requests.message(), if open && has_room && may_read => {
+                    let is_stale = || self.stated.is_none_or(|it| it.elapsed() >= SLOWNESS_HOLDS_FOR);
+                    if matches!(&batch, Ok(Some(batch)) if batch.asks_slowness && is_stale()) {
+                        answers = Some(v1::Answers::default());
+                    }
                     self.ending = match batch {
                         Ok(Some(batch)) => self.ask(batch).err().map(Err),
                         Ok(None) => Some(Ok(())),
@@ -135,8 +144,10 @@ impl RequestStream {
                     };
                 }
             }
-            if answers.is_some() {
-                return Ok(answers);
+            if let Some(answers) = answers {
+                self.stated = Some(Instant::now());
+                let service = &self.opening.service;
+                return Ok(Some(v1::Answers { slowness_us: service.slowness_us(), gather_us: service.gather_us(), ..answers }));
             }
         }
     }
@@ -212,7 +223,6 @@ impl RequestStream {
         if self.refusals.bytes() < self.refusal_bytes.amount() {
             self.refusal_bytes.split_off_all_but(self.refusals.bytes());
         }
-        let slowness_us = self.opening.service.slowness_us();
-        (!answers.is_empty()).then(|| v1::Answers { slowness_us, ..v1::Answers::pack(answers) })
+        (!answers.is_empty()).then(|| v1::Answers::pack(answers))
     }
 }

@@ -1,7 +1,7 @@
 //! The node, as the public API sees it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
@@ -124,7 +124,11 @@ impl Service for PublicService {
     }
 
     fn slowness_us(&self) -> u32 {
-        steering::slowness_us(self.admission.meters())
+        steering::slowness_us(self.admission.meters(), Instant::now())
+    }
+
+    fn gather_us(&self) -> u32 {
+        self.admission.meters().gather_us.load(Relaxed)
     }
 
     fn is_alive(&self) -> bool {

@@ -196,6 +196,11 @@ impl RequestSender {
         Ok(())
     }
 
+    /// Has the node state its slowness, in a batch that may have no answers.
+    pub(crate) async fn ask_slowness(&self) -> Result<(), ConnectionError> {
+        self.send_packed(PackedRequests(vec![v1::Questions { asks_slowness: true, ..Default::default() }])).await
+    }
+
     /// Waits until the connection has taken up all that was sent, or has ended.
     pub async fn drained(&self) {
         _ = self.0.reserve_many(QUEUED_BATCHES).await;
@@ -226,6 +231,15 @@ impl FromIterator<(Tag, ClientRequest<Bytes>)> for PackedRequests {
     }
 }
 
+/// What a node says of itself with each batch of answers.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Advice {
+    /// How late it runs, by its own measure.
+    pub slowness: Duration,
+    /// For how long it wants a small batch to be gathered.
+    pub gather: Duration,
+}
+
 /// The receiving half of a stream.
 #[derive(Debug)]
 pub struct ResponseReceiver(Streaming<v1::Answers>);
@@ -233,15 +247,12 @@ pub struct ResponseReceiver(Streaming<v1::Answers>);
 impl ResponseReceiver {
     /// The next answers, in any order, or why there will be no more. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<(Tag, ClientResponse)>, ConnectionError> {
-        Ok(self.next_with_slowness().await?.0)
+        Ok(self.next_with_advice().await?.0)
     }
 
-    /// Also gives how late the node runs, by its own measure.
-    pub(crate) async fn next_with_slowness(
-        &mut self,
-    ) -> Result<(Vec<(Tag, ClientResponse)>, Duration), ConnectionError> {
+    pub(crate) async fn next_with_advice(&mut self) -> Result<(Vec<(Tag, ClientResponse)>, Advice), ConnectionError> {
         let answers = self.0.message().await?.ok_or_else(ConnectionError::closed)?;
-        let slowness = Duration::from_micros(answers.slowness_us.into());
-        Ok((answers.unpack()?, slowness))
+        let [slowness, gather] = [answers.slowness_us, answers.gather_us].map(|us| Duration::from_micros(us.into()));
+        Ok((answers.unpack()?, Advice { slowness, gather }))
     }
 }

@@ -1,6 +1,6 @@
 //! The requests that a lane is working on, and where their answers go.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use hashbrown::HashMap;
 use slab::Slab;
@@ -11,16 +11,13 @@ use tollgate_topology::Now;
 
 use super::shared::LaneShared;
 
-/// On the beat, the answer to a look-up waits for so long at most, to share a packet with a verdict that its stream is owed.
-const LOOK_UP_WAIT: Duration = Duration::from_millis(15);
-
 #[derive(Default)]
 pub struct OpenRequests {
     /// The keys are the tags that the lane sees.
     requests: Slab<OpenRequest>,
     streams: HashMap<u64, WaitingStream>,
-    /// The streams that have answers to send, and since when.
-    answered: Vec<(u64, Now)>,
+    /// The streams that have answers to send.
+    answered: Vec<u64>,
 }
 
 struct OpenRequest {
@@ -37,9 +34,7 @@ struct WaitingStream {
     stream: Arc<AdmittedStream>,
     /// Those whose responses have not been handed on.
     requests: usize,
-    undecided_payments: usize,
     responses: Vec<(Tag, ClientResponse)>,
-    has_verdict: bool,
     answered_cost: u64,
 }
 
@@ -49,13 +44,10 @@ impl OpenRequests {
         let waiting = self.streams.entry(stream.number).or_insert_with(|| WaitingStream {
             stream,
             requests: 0,
-            undecided_payments: 0,
             responses: Vec::new(),
-            has_verdict: false,
             answered_cost: 0,
         });
         waiting.requests += requests.len();
-        waiting.undecided_payments += requests.iter().filter(|it| !it.client_request.is_look_up()).count();
     }
 
     pub fn add(&mut self, now: Now, arrived: Now, stream: u64, tag: Tag, cost: u64) -> u64 {
@@ -67,27 +59,15 @@ impl OpenRequests {
         if !responses.is_empty() {
             self.sort(now, responses, &shared.meters);
         }
-        if self.answered.is_empty() {
-            return;
-        }
-        let is_on_beat = shared.mesh.next_entries(shared.started + now).is_some();
-        self.answered.retain(|&(number, since)| {
+        for number in self.answered.drain(..) {
             let waiting = self.streams.get_mut(&number).expect("a stream stays while it has requests");
-            if is_on_beat
-                && !waiting.has_verdict
-                && waiting.undecided_payments > 0
-                && now < since + LOOK_UP_WAIT
-            {
-                return true;
-            }
-            (waiting.requests, waiting.has_verdict) = (waiting.requests - waiting.responses.len(), false);
+            waiting.requests -= waiting.responses.len();
             let cost = std::mem::take(&mut waiting.answered_cost);
             shared.responses.add(shared.started + now, &waiting.stream, &mut waiting.responses, cost);
             if waiting.requests == 0 {
                 self.streams.remove(&number);
             }
-            false
-        });
+        }
     }
 
     fn sort(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, meters: &Meters) {
@@ -101,11 +81,8 @@ impl OpenRequests {
             }
             let waiting = self.streams.get_mut(&asked.stream).expect("a stream stays while it has requests");
             if waiting.responses.is_empty() {
-                self.answered.push((asked.stream, now));
+                self.answered.push(asked.stream);
                 waiting.responses.reserve(waiting.requests.min(usual));
-            }
-            if matches!(answer, ClientResponse::Submit(_)) {
-                (waiting.undecided_payments, waiting.has_verdict) = (waiting.undecided_payments - 1, true);
             }
             waiting.responses.push((asked.tag, answer));
             waiting.answered_cost += asked.cost;

@@ -159,7 +159,7 @@ impl LaneThreads {
                 yield_now().await;
             });
         }
-        rounds.into_iter().for_each(|round| round.send(|| responses.send_due()));
+        rounds.into_iter().for_each(|round| round.send(|| responses.end_round(mesh.next_entries(began).is_some(), &self.shared.meters)));
         if has_early_turn {
             mesh.flush_replication();
             responses.send_due();

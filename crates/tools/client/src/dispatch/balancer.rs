@@ -31,11 +31,20 @@ const SUSPECT_EVERY: Duration = Duration::from_millis(500);
 const AVERAGE_OVER_S: f64 = 0.1;
 const FORGET_OVER_S: f64 = 2.0;
 /// An endpoint of which nothing is known is taken to be a little quicker than the others, so that it is tried.
-const OPTIMISM: f64 = 0.8;
+const OPTIMISM: f64 = 0.9;
 /// A longer wait is for a shard or a parent, and says no more about the endpoint.
 pub(super) const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
 /// A request waits for about this many of a node's threads, each of which runs late by the node's slowness.
 const SLOWNESS_WEIGHT: f64 = 4.0;
+
+/// A node that has stated nothing for so long is asked, and any more than the second time that it takes counts as latency.
+const ASK_AFTER: Duration = Duration::from_millis(125);
+const STATES_WITHIN_S: f64 = 0.1;
+/// An endpoint is *poor* if what it states adds this much to the latency.
+const POOR_DELAY_S: f64 = 0.025;
+/// A light client whose links are all poor replaces one after so many calls, which makes the handshake a small part of their cost.
+/// The number doubles each time, up to the second, since the whole cluster may be poor.
+const CALLS_PER_REPLACEMENT: (u64, u64) = (512, 16_384);
 
 /// An order drawn at random, so that many clients with one list spread over all its nodes. Endpoints whose zones are
 /// known take turns by zone.
@@ -67,12 +76,19 @@ pub(super) struct Balancer {
     review_at: Instant,
     may_suspect_at: Instant,
     relieved_at: Instant,
+    /// The calls that had been made when a link was last good or replaced, and how many more a replacement takes.
+    poor_since: u64,
+    calls_per_replacement: u64,
 }
 
 #[derive(Clone, Default)]
 struct Record {
     latency: Average,
     slowness_s: f64,
+    stated_at: Option<Instant>,
+    /// Whether the node states its slowness when it is asked to, and since when it has owed that.
+    can_be_asked: bool,
+    asked_at: Option<Instant>,
     shunned_until: Option<Instant>,
     rests_until: Option<Instant>,
     mates: Vec<usize>,
@@ -110,6 +126,8 @@ impl Balancer {
             review_at,
             may_suspect_at: now,
             relieved_at: now,
+            poor_since: 0,
+            calls_per_replacement: CALLS_PER_REPLACEMENT.0,
         }
     }
 
@@ -174,10 +192,39 @@ impl Balancer {
 
     /// The latency to expect, in seconds.
     pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
-        let Record { latency, slowness_s, .. } = &self.records[endpoint];
+        let latency = &self.records[endpoint].latency;
         let known = latency.weight(now, FORGET_OVER_S);
-        known * (latency.seconds + SLOWNESS_WEIGHT * slowness_s)
-            + (1.0 - known) * OPTIMISM * self.typical.seconds
+        known * latency.seconds + (1.0 - known) * OPTIMISM * self.typical.seconds + self.stated_delay(now, endpoint)
+    }
+
+    /// The part of that which follows from the node's own word, or from its failing to give it.
+    pub fn stated_delay(&self, now: Instant, endpoint: usize) -> f64 {
+        let Record { slowness_s, stated_at, can_be_asked, asked_at, .. } = self.records[endpoint];
+        let age_s = |time: Option<Instant>| time.map_or(0.0, |it| (now - it).as_secs_f64());
+        let owed_s = if can_be_asked { (age_s(asked_at) - STATES_WITHIN_S).max(0.0) } else { 0.0 };
+        SLOWNESS_WEIGHT * slowness_s * (-age_s(stated_at) / FORGET_OVER_S).exp() + owed_s
+    }
+
+    /// Whether to ask the node for its slowness now. It is then taken to be asked.
+    pub fn should_ask(&mut self, now: Instant, endpoint: usize) -> bool {
+        let record = &mut self.records[endpoint];
+        let is_due = record.asked_at.is_none() && record.stated_at.is_none_or(|it| now >= it + ASK_AFTER);
+        record.asked_at = record.asked_at.or(is_due.then_some(now));
+        is_due
+    }
+
+    pub fn note_new_link(&mut self, endpoint: usize) {
+        self.records[endpoint].asked_at = None;
+    }
+
+    pub fn note_slowness(&mut self, now: Instant, endpoint: usize, slowness: Duration, came_alone: bool) {
+        let record = &mut self.records[endpoint];
+        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
+        (record.stated_at, record.asked_at) = (Some(now), None);
+        record.can_be_asked |= came_alone;
+        if slowness.as_micros() >= LAST_RESORT_SLOWNESS_US.into() {
+            self.shun(now, endpoint);
+        }
     }
 
     /// Notes some final answers that came together. Refusals are never samples, since they are quick.
@@ -187,15 +234,10 @@ impl Balancer {
         endpoint: usize,
         count: usize,
         total: Duration,
-        slowness: Duration,
     ) {
         let (record, mean_s) = (&mut self.records[endpoint], total.as_secs_f64() / count as f64);
         record.latency.add(now, mean_s, count);
-        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
         self.typical.add(now, mean_s, count);
-        if slowness.as_micros() >= LAST_RESORT_SLOWNESS_US.into() {
-            self.shun(now, endpoint);
-        }
     }
 
     pub fn shun(&mut self, now: Instant, endpoint: usize) {
@@ -242,6 +284,39 @@ impl Balancer {
         }
     }
 
+    /// Finds a light client better links. It replaces the slowest of those `in_use` that `is_spare`: soon if all are poor, and
+    /// otherwise now and then.
+    pub fn replace_poor(&mut self, now: Instant, calls_made: u64, in_use: &[usize], is_spare: impl Fn(usize) -> bool) {
+        let is_poor = |it: usize| self.stated_delay(now, it) > POOR_DELAY_S;
+        let spares = in_use.iter().copied().filter(|&it| is_spare(it));
+        let slowest = spares.max_by(|&a, &b| self.latency(now, a).total_cmp(&self.latency(now, b)));
+        let (are_all_poor, is_slowest_poor) = (in_use.iter().all(|&it| is_poor(it)), slowest.is_some_and(is_poor));
+        if !are_all_poor {
+            (self.poor_since, self.calls_per_replacement) = (calls_made, CALLS_PER_REPLACEMENT.0);
+        }
+        let Some(slowest) = slowest.filter(|_| in_use.len() == self.links) else { return };
+        if calls_made >= self.poor_since + self.calls_per_replacement {
+            self.poor_since = calls_made;
+            self.calls_per_replacement = CALLS_PER_REPLACEMENT.1.min(2 * self.calls_per_replacement);
+            self.demote(slowest);
+        } else if now >= self.review_at {
+            self.review_at = now + REVIEW_EVERY;
+            if is_slowest_poor || rand::random_ratio(1, EXPLORE_ONE_IN) {
+                self.demote(slowest);
+            }
+        }
+    }
+
+    /// Moves an endpoint back in the order for good. Zones take turns there, so the one that takes its place is normally of its zone.
+    fn demote(&mut self, endpoint: usize) {
+        let from = self.order.iter().position(|&it| it == endpoint).expect("the order lists every endpoint");
+        let count = self.order.len();
+        if from + self.links >= count {
+            return self.order.swap(from, if count > self.links { count - 1 } else { from });
+        }
+        (from..count - self.links).step_by(self.links).for_each(|it| self.order.swap(it, it + self.links));
+    }
+
     /// Now and then, lets the slowest of the endpoints `in_use` rest.
     pub fn review(&mut self, now: Instant, in_use: &[usize]) {
         if now < self.review_at || self.links == 1 {
@@ -269,6 +344,38 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
+    impl Balancer {
+        fn hear(&mut self, now: Instant, endpoint: usize, count: usize, total: Duration, slowness: Duration) {
+            self.note_slowness(now, endpoint, slowness, false);
+            self.note_answers(now, endpoint, count, total);
+        }
+    }
+
+    #[test]
+    fn a_client_whose_links_are_all_poor_replaces_them_less_and_less_often_and_keeps_its_zones() {
+        let now = Instant::now();
+        let (mut balancer, mut replaced_at) = (Balancer::new(now, Vec::from_iter(0..30), 3), Vec::new());
+        for calls in (0..40_000).step_by(64) {
+            let in_use = balancer.wanted(now, |_| true);
+            assert!(in_use.iter().map(|it| it % 3).eq(0..3));
+            let slowness = |it| if it == 0 && calls > 20_000 { MS } else { (10 + it as u32) * MS };
+            in_use.iter().for_each(|&it| balancer.note_slowness(now, it, slowness(it), true));
+            balancer.replace_poor(now, calls, &in_use, |it| it != 0);
+            replaced_at.extend((balancer.wanted(now, |_| true) != in_use).then_some(calls));
+        }
+        assert_eq!(replaced_at, [512, 1536, 3584, 7680, 15_872]);
+    }
+
+    #[test]
+    fn silence_counts_only_against_a_node_that_has_stated_its_slowness_when_asked() {
+        let now = Instant::now();
+        let mut balancer = Balancer::new(now, vec![0, 1], 2);
+        balancer.note_slowness(now, 0, Duration::ZERO, true);
+        assert_eq!([0, 1].map(|it| balancer.should_ask(now, it)), [false, true]);
+        assert_eq!([0, 1].map(|it| balancer.should_ask(now + ASK_AFTER, it)), [true, false]);
+        assert_eq!([0, 1].map(|it| balancer.latency(now + 1000 * MS, it) > 0.5), [true, false]);
+    }
+
     #[test]
     fn the_first_three_endpoints_are_in_three_zones() {
         let endpoint = |n| Endpoint::new(&format!("http://node{n}:7400#zone{}", n / 5)).unwrap();
@@ -285,11 +392,11 @@ mod tests {
     fn an_endpoint_that_says_it_is_slow_is_avoided_and_later_tried_again() {
         let now = Instant::now();
         let mut balancer = Balancer::new(now, vec![0, 1], 2);
-        balancer.note_answers(now, 0, 1, 40 * MS, 20 * MS);
-        balancer.note_answers(now, 1, 1, 50 * MS, Duration::ZERO);
+        balancer.hear(now, 0, 1, 40 * MS, 20 * MS);
+        balancer.hear(now, 1, 1, 50 * MS, Duration::ZERO);
         assert!(balancer.latency(now, 0) > balancer.latency(now, 1));
         let later = now + 6000 * MS;
-        balancer.note_answers(later, 1, 1, 50 * MS, Duration::ZERO);
+        balancer.hear(later, 1, 1, 50 * MS, Duration::ZERO);
         assert!(balancer.latency(later, 0) < balancer.latency(later, 1));
     }
 
@@ -297,8 +404,8 @@ mod tests {
     fn a_starved_endpoint_is_the_last_choice_until_it_is_time_to_ask_it_again() {
         let now = Instant::now();
         let mut balancer = Balancer::new(now, vec![0, 1], 2);
-        balancer.note_answers(now, 0, 1, 40 * MS, Duration::from_micros(LAST_RESORT_SLOWNESS_US.into()));
-        balancer.note_answers(now, 1, 1, 40 * MS, 150 * MS);
+        balancer.hear(now, 0, 1, 40 * MS, Duration::from_micros(LAST_RESORT_SLOWNESS_US.into()));
+        balancer.hear(now, 1, 1, 40 * MS, 150 * MS);
         assert_eq!([0, 1].map(|it| balancer.is_shunned(now, it)), [true, false]);
         assert!(!balancer.is_shunned(now + SHUN_FOR, 0));
     }
@@ -317,8 +424,8 @@ mod tests {
     fn a_slow_endpoint_has_a_stand_in_until_its_rest_is_over_and_it_is_up() {
         let mut balancer = Balancer::new(Instant::now(), vec![3, 2, 1, 0], 2);
         let now = balancer.review_at;
-        balancer.note_answers(now, 3, 1, 200 * MS, Duration::ZERO);
-        balancer.note_answers(now, 2, 1, 50 * MS, Duration::ZERO);
+        balancer.hear(now, 3, 1, 200 * MS, Duration::ZERO);
+        balancer.hear(now, 2, 1, 50 * MS, Duration::ZERO);
         balancer.review(now, &[3, 2]);
         assert_eq!(balancer.wanted(now, |_| true), [2, 1]);
         assert_eq!(balancer.wanted(now + REST_WHEN_SLOW, |it| it != 3), [3, 2, 1]);
@@ -355,7 +462,7 @@ mod tests {
             now += Duration::from_secs_f64(MOVE_AFTER_S);
             let in_use = balancer.wanted(now, |_| true);
             for &it in &in_use {
-                balancer.note_answers(
+                balancer.hear(
                     now,
                     it,
                     1,

@@ -13,6 +13,7 @@ use tokio::{runtime::Handle, task::JoinHandle};
 use tollgate_payment::{ClientRequest, ClientResponse};
 use tollgate_proto::Tag;
 
+use crate::connection::Advice;
 use crate::{Connection, ConnectionError, Endpoint, RequestSender, ResponseReceiver};
 
 /// An endpoint that has been silent for this long may be dead, or just waiting for a shard. So it is sent a request
@@ -35,7 +36,7 @@ pub(super) enum LinkEvent {
     Up,
     Answers {
         at: Instant,
-        slowness: Duration,
+        advice: Advice,
         responses: Vec<(Tag, ClientResponse)>,
     },
     /// The node owes answers and gave no sign of life. The stream stays open.
@@ -70,6 +71,10 @@ impl Link {
     pub fn send(&self, batch: Batch) {
         // If the stream has ended, an event is about to say why.
         let _ = self.batches.send(batch);
+    }
+
+    pub fn ask_slowness(&self) {
+        self.send(Batch::new());
     }
 }
 
@@ -132,6 +137,10 @@ async fn run(
     let (owed, has_sent) = (AtomicUsize::new(0), Notify::new());
     let send = async {
         while let Some(batch) = to_send.recv().await {
+            if batch.is_empty() {
+                let _ = requests.ask_slowness().await;
+                continue;
+            }
             if owed.fetch_add(batch.len(), Relaxed) == 0 {
                 has_sent.notify_one();
             }
@@ -151,10 +160,10 @@ async fn run(
         tokio::select! {
             biased;
             ended = &mut send => return ended,
-            next = answers.next_with_slowness() => {
-                let (responses, slowness) = next?;
+            next = answers.next_with_advice() => {
+                let (responses, advice) = next?;
                 owed.store(owed.load(Relaxed).saturating_sub(responses.len()), Relaxed);
-                tell(LinkEvent::Answers { at: Instant::now(), slowness, responses });
+                tell(LinkEvent::Answers { at: Instant::now(), advice, responses });
             }
             () = watch => tell(LinkEvent::Unresponsive),
         }

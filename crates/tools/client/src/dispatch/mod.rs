@@ -2,7 +2,8 @@
 //!
 //! A [`Dispatcher`] follows the rules for clients in docs/protocol.md. It holds calls in a `backlog`, and sends them in
 //! batches over a `pool` of a few `link`s. The `balancer` says which endpoint is the quickest, the `router` which is
-//! the nearest to a request's home, and a `window` how much each may be sent. Every request is safe to repeat, so after
+//! the nearest to a request's home, the `shares` how traffic moves between them, and a `window` how much each may be sent.
+//! Every request is safe to repeat, so after
 //! a `retry` or a broken link it is simply sent again.
 //!
 //! It needs no future for each call, so one thread can drive hundreds of thousands a second: the owner calls
@@ -13,6 +14,7 @@ mod balancer;
 mod link;
 mod pool;
 mod router;
+mod shares;
 mod window;
 
 use std::collections::BTreeMap;
@@ -42,6 +44,9 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 /// often than that never waits.
 const GATHER_ONE_IN: u32 = 8;
 const LONGEST_GATHERING: Duration = Duration::from_millis(8);
+/// A node with many streams may ask for longer, up to this, for a batch of fewer requests.
+const LONGEST_ASKED_GATHERING: Duration = Duration::from_millis(20);
+const SMALL_BATCH_REQUESTS: usize = 32;
 const TEND_EVERY: Duration = Duration::from_millis(20);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -137,6 +142,8 @@ pub struct Dispatcher<P> {
     backlogs: [Backlog; KINDS],
     replies: Vec<Reply<P>>,
     gathers_until: Instant,
+    /// The same for a small batch.
+    small_gathers_until: Instant,
     /// Where the last call was routed.
     last_endpoint: usize,
     tend_at: Instant,
@@ -190,6 +197,7 @@ impl<P: Purpose> Dispatcher<P> {
             calls_made: 0,
             replies: Vec::new(),
             gathers_until: now,
+            small_gathers_until: now,
             last_endpoint: 0,
             tend_at: now,
             purge_at: now,
@@ -255,7 +263,7 @@ impl<P: Purpose> Dispatcher<P> {
             self.tend(now);
         }
         // A long backlog is no reason to hurry. Only a little of it can go, and small packets would add to the nodes' overload.
-        if now >= self.gathers_until {
+        if now >= self.gathering_ends() {
             let mut chosen = None;
             (0..KINDS).for_each(|kind| self.send_due(now, kind, &mut chosen));
             self.pool.flush_all();
@@ -264,7 +272,7 @@ impl<P: Purpose> Dispatcher<P> {
 
     /// Waits until there may be something to collect or to dispatch. It is safe to cancel.
     pub async fn ready(&mut self) {
-        let gathering = Some(self.gathers_until).filter(|&until| self.due() > 0 && Instant::now() < until);
+        let gathering = Some(self.gathering_ends()).filter(|&until| self.due() > 0 && Instant::now() < until);
         let wake_at = gathering
             .into_iter()
             .chain(self.backlogs.iter().filter_map(Backlog::next_deferred))
@@ -302,6 +310,7 @@ impl<P: Purpose> Dispatcher<P> {
         }
         self.pool.tend_router(now, self.calls_made);
         self.pool.tend(now);
+        self.pool.tend_shares(now, self.calls_made);
         self.tend_at = now + TEND_EVERY;
         if now >= self.purge_at {
             self.purge_at = now + PURGE_EVERY;
@@ -316,6 +325,13 @@ impl<P: Purpose> Dispatcher<P> {
         self.backlogs.iter().map(Backlog::due).sum()
     }
 
+    fn gathering_ends(&self) -> Instant {
+        match self.due() < SMALL_BATCH_REQUESTS * self.pool.fan_out() {
+            true => self.gathers_until.max(self.small_gathers_until),
+            false => self.gathers_until,
+        }
+    }
+
     /// Fills the batch for the `chosen` endpoint, and chooses again when that batch or its window is full.
     fn send_due(&mut self, now: Instant, kind: Kind, chosen: &mut Option<usize>) {
         if let Some(division) = self.pool.division(now, kind) {
@@ -323,7 +339,7 @@ impl<P: Purpose> Dispatcher<P> {
         }
         while let Some(key) = self.next_due(kind) {
             let pool = &mut self.pool;
-            *chosen = chosen.filter(|&it| pool.has_room(now, kind, it)).or_else(|| pool.choose(now, kind));
+            *chosen = chosen.filter(|&it| pool.has_room(now, kind, it)).or_else(|| pool.choose(now, kind, self.calls_made));
             let Some(mut endpoint) = *chosen else { break };
             if self.calls[key].detour.avoids(endpoint) == Some(endpoint) {
                 endpoint = pool.best(now, kind, *chosen).unwrap_or(endpoint);
@@ -374,6 +390,7 @@ impl<P: Purpose> Dispatcher<P> {
         }
         if pool.is_balanced && self.gathers_until <= now {
             self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            self.small_gathers_until = now + LONGEST_ASKED_GATHERING.min(pool.peers[endpoint].gather);
         }
     }
 
@@ -384,11 +401,14 @@ impl<P: Purpose> Dispatcher<P> {
         }
         match event {
             LinkEvent::Up => (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now()),
-            LinkEvent::Answers { responses, .. } if responses.is_empty() => {}
-            LinkEvent::Answers { at, slowness, responses } => {
-                (peer.heard_at, peer.failures, peer.silences, peer.is_unresponsive) = (at, 0, 0, false);
-                self.pool.failures = 0;
-                self.hear(endpoint, at, slowness, responses);
+            LinkEvent::Answers { at, advice, responses } => {
+                peer.gather = advice.gather;
+                self.pool.balancer.note_slowness(at, endpoint, advice.slowness, responses.is_empty());
+                if !responses.is_empty() {
+                    (peer.heard_at, peer.failures, peer.silences, peer.is_unresponsive) = (at, 0, 0, false);
+                    self.pool.failures = 0;
+                    self.hear(endpoint, at, responses);
+                }
             }
             // The last endpoint is kept, since the fault may lie with this machine or with the whole network.
             LinkEvent::Unresponsive => {
@@ -405,7 +425,6 @@ impl<P: Purpose> Dispatcher<P> {
         &mut self,
         endpoint: usize,
         at: Instant,
-        slowness: Duration,
         responses: Vec<(Tag, ClientResponse)>,
     ) {
         self.show(endpoint, at, responses.iter().map(|&(tag, response)| (tag as usize, Some(response))));
@@ -432,7 +451,7 @@ impl<P: Purpose> Dispatcher<P> {
             self.replies.push(Reply { purpose, request, response, at });
         }
         if finals > 0 {
-            self.pool.balancer.note_answers(at, endpoint, finals, waited, slowness);
+            self.pool.balancer.note_answers(at, endpoint, finals, waited);
         }
     }
 

@@ -7,6 +7,7 @@ use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
 use super::balancer::Balancer;
 use super::link::{Batch, Link, LinkEvent, LinkId};
 use super::router::{Candidate, Division, Router};
+use super::shares::{self, Relief, Shares};
 use super::window::Window;
 use super::{KINDS, Kind, Policy, backoff};
 use crate::Endpoint;
@@ -17,13 +18,20 @@ const REOPEN_AFTER: Duration = Duration::from_millis(100);
 /// it. Each further set of links, opening or failed, gets four times as long, since the nodes may just be busy with handshakes.
 const OPENS_WITHIN: Duration = Duration::from_millis(250);
 /// Every link is taken to have this many more open requests than it has, and the last one chosen to be this much
-/// cheaper. So a light client keeps to one endpoint, whose answers then share packets.
+/// cheaper. So a client with few open keeps to one endpoint, whose answers then share packets.
 const LOAD_OFFSET: usize = 256;
 const LOYALTY: f64 = 0.8;
 /// A client that routes writes to all its links anyway.
 const ROUTED_LOAD_OFFSET: usize = 16;
 /// Differences in latency that are small beside this are noise.
 const LATENCY_OFFSET_S: f64 = 0.002;
+/// A client asks its idle links for their slowness at most once in so many calls, so that this costs little beside them.
+const CALLS_PER_ASKING: u64 = 64;
+/// A link is *stalled* if it has given no answer for this long, although one is overdue by as much.
+const STALL: Duration = Duration::from_millis(40);
+/// A busy client relieves a node that states so much more delay than its others. If it routes, each such request makes another hop.
+const RELIEF_FROM_S: f64 = 0.005;
+const ROUTED_RELIEF_FROM_S: f64 = 0.015;
 /// A client that routes keeps every link busy. So a node that answers nothing for longer than an election takes is cut off from the
 /// others, even if it gives signs of life.
 const ROUTED_SILENCE: Duration = Duration::from_secs(1);
@@ -43,6 +51,10 @@ pub(super) struct Pool {
     /// The endpoints that get new batches, if they are up.
     in_use: Vec<usize>,
     last_chosen: usize,
+    shares: Shares,
+    review_at: Instant,
+    /// The calls that must have been made before idle links are next asked.
+    ask_at_call: u64,
     patience: Duration,
     runtime: Handle,
     events: UnboundedSender<(LinkId, LinkEvent)>,
@@ -61,6 +73,9 @@ pub(super) struct Peer {
     /// The batch that is being filled, and the size of its payments.
     pub outbox: (Batch, usize),
     pub heard_at: Instant,
+    /// For how long the node wants a small batch to be gathered.
+    pub gather: Duration,
+    relief: Relief,
     /// How many links in a row have ended without an answer, and how many of those were given up for silence.
     pub failures: u32,
     pub silences: u32,
@@ -96,6 +111,8 @@ impl Pool {
             windows: Default::default(),
             outbox: Default::default(),
             heard_at: now,
+            gather: Duration::ZERO,
+            relief: Relief::default(),
             failures: 0,
             silences: 0,
             opens_at: now,
@@ -108,6 +125,9 @@ impl Pool {
             balancer: Balancer::new(now, order, links),
             is_balanced,
             in_use: Vec::new(),
+            shares: Shares::default(),
+            review_at: now,
+            ask_at_call: 0,
             patience,
             runtime: Handle::current(),
             events,
@@ -128,6 +148,7 @@ impl Pool {
     pub fn tend(&mut self, now: Instant) {
         // A client that routes avoids a slow endpoint request by request. Any stand-in but its mate would lack its row and column.
         match self.fan_out() {
+            1 if self.is_light() => {}
             1 => self.balancer.review(now, &Vec::from_iter(self.up())),
             _ => self.balancer.relieve_slow_followers(now, &Vec::from_iter(self.up())),
         }
@@ -150,6 +171,7 @@ impl Pool {
                 let (endpoint, id) = (self.endpoints[position].clone(), (position, self.links_opened));
                 peer.link = Some(Link::open(&self.runtime, endpoint, id, self.patience, self.events.clone()));
                 peer.opens_at = now;
+                self.balancer.note_new_link(position);
             }
         }
         let is_short = self.up().count() < links;
@@ -163,6 +185,45 @@ impl Pool {
             } else if peer.oldest_open().is_none() {
                 (peer.link, peer.is_up, peer.is_unresponsive) = (None, false, false);
             }
+        }
+    }
+
+    /// A light client divides its requests by [`Shares`], and any other by what each link has open.
+    fn is_light(&self) -> bool {
+        self.balancer.links() > 1 && self.router.as_ref().is_some_and(Router::is_light)
+    }
+
+    /// Moves traffic away from slow nodes, a step at a time.
+    pub fn tend_shares(&mut self, now: Instant, calls_made: u64) {
+        if !self.is_balanced || self.balancer.links() == 1 {
+            return;
+        }
+        let up = Vec::from_iter(self.up());
+        let latencies = Vec::from_iter(up.iter().map(|&it| (it, self.balancer.latency(now, it))));
+        if now < self.review_at {
+            return self.shares.keep_to(&latencies);
+        }
+        self.review_at = now + shares::REVIEW_EVERY;
+        self.shares.review(&latencies);
+        if self.is_light() {
+            let least = up.iter().map(|&it| self.shares.of(it)).fold(1.0, f64::min);
+            self.balancer.replace_poor(now, calls_made, &up, |it| self.shares.of(it) <= least);
+        }
+        self.review_reliefs(now, &up);
+        if calls_made >= self.ask_at_call {
+            self.ask_at_call = calls_made + CALLS_PER_ASKING;
+            let asked = up.into_iter().filter(|&it| self.balancer.should_ask(now, it));
+            asked.filter_map(|it| self.peers[it].link.as_ref()).for_each(Link::ask_slowness);
+        }
+    }
+
+    /// It goes by what nodes state. The latency of a routed link is mostly that of its home, which no other link would avoid.
+    fn review_reliefs(&mut self, now: Instant, up: &[usize]) {
+        let mut delays = Vec::from_iter(up.iter().map(|&it| self.balancer.stated_delay(now, it)));
+        delays.sort_unstable_by(f64::total_cmp);
+        let (usual, margin_s) = if self.fan_out() == 1 { (0, RELIEF_FROM_S) } else { (up.len().saturating_sub(1) / 2, ROUTED_RELIEF_FROM_S) };
+        for &it in up {
+            self.peers[it].relief.review(self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
         }
     }
 
@@ -235,15 +296,31 @@ impl Pool {
     }
 
     /// The endpoint for the next batch, if any has room.
-    pub fn choose(&mut self, now: Instant, kind: Kind) -> Option<usize> {
-        self.last_chosen = self.best(now, kind, None)?;
+    pub fn choose(&mut self, now: Instant, kind: Kind, calls_made: u64) -> Option<usize> {
+        let can_take = |&it: &usize| self.peers[it].is_up && self.has_room(now, kind, it) && !self.balancer.is_shunned(now, it);
+        let in_turn = self.shares.in_turn(calls_made).filter(|it| self.is_light() && can_take(it));
+        self.last_chosen = match in_turn {
+            Some(it) if self.is_stalled(now, it) => {
+                let longest_s = self.balancer.latency(now, it) + (now - self.peers[it].heard_at).as_secs_f64();
+                let is_better = |&other: &usize| can_take(&other) && !self.is_stalled(now, other) && self.balancer.latency(now, other) < longest_s;
+                self.best(now, kind, Some(it)).filter(is_better).unwrap_or(it)
+            }
+            Some(it) => it,
+            None => self.best(now, kind, None)?,
+        };
         Some(self.last_chosen)
     }
 
+    fn is_stalled(&self, now: Instant, endpoint: usize) -> bool {
+        let (peer, usual) = (&self.peers[endpoint], self.balancer.typical_latency());
+        peer.oldest_open().is_some_and(|sent| now > (sent + usual).max(peer.heard_at) + STALL)
+    }
+
     pub fn best(&self, now: Instant, kind: Kind, except: Option<usize>) -> Option<usize> {
-        let rank = |Candidate { endpoint, is_shunned, latency_s, load }| match self.is_balanced {
-            true => (is_shunned, latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 }),
-            false => (endpoint <= self.last_chosen, endpoint as f64),
+        let lot = rand::random::<f64>();
+        let rank = |Candidate { endpoint, is_shunned, latency_s, load, relief }| match self.is_balanced {
+            true => ((is_shunned, lot < relief), latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 }),
+            false => ((endpoint <= self.last_chosen, false), endpoint as f64),
         };
         let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, kind, it));
         let ranked = candidates.map(|it| (rank(self.candidate(now, it)), it));
@@ -257,6 +334,7 @@ impl Pool {
             is_shunned: self.balancer.is_shunned(now, endpoint),
             latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
             load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + offset) as f64,
+            relief: self.peers[endpoint].relief.share(),
         }
     }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tollgate_payment::{ClientRequest, slot_of};
 
+use super::shares::lot;
 use crate::Endpoint;
 use crate::leaders::{GridPlace, Layout, Leaders, Team};
 
@@ -18,6 +19,8 @@ use crate::leaders::{GridPlace, Layout, Leaders, Team};
 const CALLS_PER_LINK_PER_S: f64 = 1500.0;
 /// A link to a team is worth it at this share of that rate. It spares two leaders the relaying, and they have the least time.
 const TEAM_LINK_SHARE: f64 = 0.5;
+/// A client that does not route is *light* under this rate, which one small node can take with room to spare.
+const LIGHT_CALLS_PER_S: f64 = 9000.0;
 const MEASURE_OVER: Duration = Duration::from_millis(250);
 /// The measured rate falls only with this time constant, so that a stall does not change a client's links.
 const FORGET_OVER_S: f64 = 4.0;
@@ -58,6 +61,10 @@ impl Router {
 
     pub fn layout(&self) -> Option<&Arc<Layout>> {
         Some(&self.routing.as_ref()?.layout)
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.routing.is_none() && self.calls_per_s < LIGHT_CALLS_PER_S
     }
 
     /// Returns the links to keep, if they have changed. Call it inside a Tokio runtime.
@@ -160,17 +167,20 @@ pub(super) struct Candidate {
     /// Its cost is the product of these two.
     pub latency_s: f64,
     pub load: f64,
+    /// The share of requests for which it comes after the others.
+    pub relief: f64,
 }
 
 /// Divides the requests that are due at one moment among the endpoints.
 pub(super) struct Division {
     layout: Arc<Layout>,
     candidates: Vec<Candidate>,
+    lots_drawn: u64,
 }
 
 impl Division {
     pub fn new(layout: Arc<Layout>, candidates: Vec<Candidate>) -> Self {
-        Self { layout, candidates }
+        Self { layout, candidates, lots_drawn: rand::random::<u32>().into() }
     }
 
     /// The cheapest endpoint for the request, given its distance from the home. It is `avoid` only if no other is left.
@@ -178,11 +188,13 @@ impl Division {
         let home = home_prefix(request).and_then(|prefix| self.layout.home_of(prefix));
         let factors =
             if self.layout.teams.len() < self.layout.nodes { TEAM_HOP_FACTORS } else { HOP_FACTORS };
+        self.lots_drawn += 1;
+        let lot = lot(self.lots_drawn);
         let rank = |it: &Candidate| {
             let ends = self.layout.places[it.endpoint].zip(home);
             let cost = it.latency_s * it.load * factors[ends.map_or(2, |(from, to)| from.hops_to(to))];
             // Positive numbers have the order of their bits.
-            (Some(it.endpoint) == avoid, it.is_shunned, cost.to_bits())
+            (Some(it.endpoint) == avoid, it.is_shunned, lot < it.relief, cost.to_bits())
         };
         let chosen = self.candidates.iter_mut().min_by_key(|it| rank(it))?;
         chosen.load += 1.0;
@@ -245,6 +257,7 @@ mod tests {
             is_shunned: false,
             latency_s: latency_s(endpoint),
             load: 200.0,
+            relief: 0.0,
         };
         Division::new(layout.clone(), links.iter().map(candidate).collect())
     }
