@@ -41,12 +41,12 @@ pub fn leaders(view: &View) -> Leaders {
 }
 
 pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
-    if meters.is_starved.load(Relaxed) {
+    if meters.is_starved.load(Relaxed) && ({ static V: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("TG_LAST").map_or(1, |it| it.parse().unwrap())); *V }) == 1 {
         return LAST_RESORT_SLOWNESS_US;
     }
     let wait_us = meters.lane_wait_us.load(Relaxed);
     let of_lane_us = match meters.has_followers.load(Relaxed) && Slowness(wait_us) >= CROWDED.into() {
-        true => OF_A_CROWDED_LEADER_US + 2 * LANE_WAITS * wait_us,
+        true => ({ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TG_LEADER_US").map_or(OF_A_CROWDED_LEADER_US, |it| it.parse().unwrap())); *V }) + 2 * LANE_WAITS * wait_us,
         false => LANE_WAITS * wait_us,
     };
     let of_queue = Slowness::from(meters.recent_queue.lock().at(now) / QUEUE_ONE_IN);

@@ -58,7 +58,7 @@ impl BusyStreams {
     }
 
     fn pace(&self) -> Pace {
-        match self.usual {
+        match self.usual.min([0.0, 5.0, 1e9][({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TG_PACE").map_or(2, |it| it.parse().unwrap())); *V })]) {
             ..FEW_STREAMS => Pace::AtOnce,
             ..SOME_STREAMS => Pace::EachRound,
             _ => Pace::EveryOtherRound,

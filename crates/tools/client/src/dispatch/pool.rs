@@ -190,7 +190,7 @@ impl Pool {
 
     /// A light client divides its requests by [`Shares`], and any other by what each link has open.
     fn is_light(&self) -> bool {
-        self.balancer.links() > 1 && self.router.as_ref().is_some_and(Router::is_light)
+        ({ static V: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("TG_SHARES").map_or(1, |it| it.parse().unwrap())); *V }) == 1 && self.balancer.links() > 1 && self.router.as_ref().is_some_and(Router::is_light)
     }
 
     /// Moves traffic away from slow nodes, a step at a time.
@@ -209,7 +209,7 @@ impl Pool {
             let least = up.iter().map(|&it| self.shares.of(it)).fold(1.0, f64::min);
             self.balancer.replace_poor(now, calls_made, &up, |it| self.shares.of(it) <= least);
         }
-        self.review_reliefs(now, &up);
+        if ({ static V: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("TG_RELIEF").map_or(1, |it| it.parse().unwrap())); *V }) == 1 { self.review_reliefs(now, &up); }
         if calls_made >= self.ask_at_call {
             self.ask_at_call = calls_made + CALLS_PER_ASKING;
             let asked = up.into_iter().filter(|&it| self.balancer.should_ask(now, it));
