@@ -291,7 +291,10 @@ impl Harness {
             self.stop_load().await?;
         }
         self.note("the closing checks");
+        let endpoints = self.recording_client.endpoints();
+        self.recording_client.use_only(self.running().into_iter().filter(|&it| it < endpoints).collect());
         self.recording_client.close(self.report.rate).await;
+        self.note("the audit, the archive and the feed");
         self.audit().await;
         if let Err(error) = self.read_archive().await {
             self.fail(Promise::EveryPaymentKept, format_args!("{error:#}"));
