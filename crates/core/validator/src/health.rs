@@ -47,6 +47,8 @@ pub(crate) struct ShardHealth {
     /// True if the leader in the map has said that it does not lead, and no leader has been heard from since.
     pub leaderless: bool,
     next_probe: Now,
+    /// The leader has answered a probe after a silence, so the way to it works again. The next tick takes it.
+    pub is_back: bool,
     /// A member that passes requests on to a leader that we cannot reach, and since when.
     detour: Option<(NodeId, Now)>,
     /// The members that have been detours. Each gets a turn before any gets a second.
@@ -97,6 +99,10 @@ impl ShardHealth {
     pub fn heard(&mut self, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
         self.count(replies);
+    }
+
+    pub fn hear_probe_answer(&mut self, now: Now) {
+        self.is_back |= self.silence(now) >= SUSPECT_AFTER;
     }
 
     /// Counts work that the shard has done, which does not show that it can be heard.

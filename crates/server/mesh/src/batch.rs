@@ -10,7 +10,7 @@ use crate::{
     hub::{Hub, PeerTable},
     pacer::Class,
     peer::{Peer, PushOutcome},
-    relay::Health,
+    relay::{BUSY_HUB_MISSED_AFTER, Health, PROBE_EVERY},
 };
 
 /// The lane key of the probes that tell whether a link can serve as a hop, and of their echoes. Those that time round trips have 0.
@@ -161,7 +161,7 @@ impl<'a> SendBatch<'a> {
     }
 
     /// Chooses the next relay of a frame, from the first stage that works. Of two corners it takes the first, unless that is clearly
-    /// the slower. Any later stage is better than a starved corner.
+    /// the slower, or is missed. Any later stage is better than a starved corner.
     fn choose_relay(&mut self, header: FrameHeader, previous: NodeId) -> Option<NodeId> {
         let FrameHeader { from, to, relays_left: 1.., .. } = header else { return None };
         if self.peer(to).is_none() {
@@ -175,7 +175,7 @@ impl<'a> SendBatch<'a> {
             }
             let condition = |batch: &Self, node| batch.peer(node).map(Peer::condition).unwrap_or_default();
             if let [Some(first), Some(second)] = relays
-                && condition(self, first).delay().is_clearly_above(condition(self, second).delay())
+                && self.is_worse_corner(first, second)
             {
                 relays.reverse();
             }
@@ -197,6 +197,17 @@ impl<'a> SendBatch<'a> {
         starved.filter(|_| self.check_link(to) == Health::Dead)
     }
 
+    fn is_worse_corner(&mut self, first: NodeId, second: NodeId) -> bool {
+        let [(its, heard), (others, other_heard)] =
+            [first, second].map(|node| self.peer(node).map(Peer::last_heard).unwrap_or_default());
+        if !self.hub.load.is_busy() || heard.abs_diff(other_heard) < BUSY_HUB_MISSED_AFTER {
+            return its.delay().is_clearly_above(others.delay());
+        }
+        // Only a probe can show that it is back, or that it has a successor.
+        self.check_link(if heard < other_heard { first } else { second });
+        heard < other_heard
+    }
+
     fn check_relay(&mut self, relay: NodeId, header: FrameHeader) -> Health {
         let health = self.check_link(relay);
         let refusal = self.peer(relay).and_then(|it| it.hop.lock().check_refusal(self.now, header.to));
@@ -212,11 +223,29 @@ impl<'a> SendBatch<'a> {
         let (health, wants_probe) = peer.hop.lock().check(self.now, || self.hub.echo_timeout.limit());
         let health = if peer.is_unreachable() { Health::Dead } else { health };
         if wants_probe {
-            let probe = FrameHeader::signal(FrameKind::Probe, self.hub.config.node, node);
-            let probe = FrameHeader { lane_key: HOP_PROBE, ..probe };
-            self.push(node, probe, (Class::Lazy, LinkTraffic::Probes), |_| {});
+            let is_missed = health == Health::Dead
+                || peer.hop.lock().silence(self.now) >= self.hub.echo_timeout.limit()
+                || self.hub.load.is_busy() && self.now > peer.last_heard().1 + PROBE_EVERY;
+            self.probe_hop(node, Class::Lazy);
+            if is_missed {
+                self.seek_successor(node);
+            }
         }
         health
+    }
+
+    /// Probes the followers of `hub`, if it leads another team.
+    fn seek_successor(&mut self, hub: NodeId) {
+        let (table, me) = (self.peer_table.clone(), self.hub.config.node);
+        let team = table.teams.team_of(hub).filter(|it| it.leader == hub && !it.followers.contains(&me));
+        for &follower in team.filter(|_| table.has_long_paths).into_iter().flat_map(|it| &it.followers) {
+            self.probe_hop(follower, Class::Request);
+        }
+    }
+
+    fn probe_hop(&mut self, node: NodeId, class: Class) {
+        let probe = FrameHeader::signal(FrameKind::Probe, self.hub.config.node, node);
+        self.push(node, FrameHeader { lane_key: HOP_PROBE, ..probe }, (class, LinkTraffic::Probes), |_| {});
     }
 
     /// The `header` has the relays that the frame may pass from here on, which include `hop`.

@@ -160,7 +160,13 @@ impl Hub {
         let mut current = self.peer_table.lock();
         if (&current.teams_of_view, current.has_long_paths) != (&teams, has_long_paths) {
             let table = Arc::make_mut(&mut current);
-            (table.teams_of_view, table.teams, table.has_long_paths) = (teams.clone(), teams, has_long_paths);
+            // A view that brings news of one team may still name the dead leader of another.
+            let mut known = Teams::clone(&teams);
+            for hub in teams.teams().iter().map(|it| it.leader) {
+                let is_old_news = table.teams_of_view.hub_of(hub) == Some(hub);
+                table.teams.hub_of(hub).filter(|_| is_old_news).into_iter().for_each(|it| known.promote(hub, it));
+            }
+            (table.teams_of_view, table.teams, table.has_long_paths) = (teams, known.into(), has_long_paths);
             self.seat_own_hub(table);
         }
     }

@@ -131,6 +131,11 @@ impl Mesh {
         self.hub.set_own_hub(hub);
     }
 
+    /// Those of the view, with the leaders that members have named since.
+    pub fn teams(&self) -> Arc<Teams> {
+        self.hub.peer_table().teams.clone()
+    }
+
     /// The addresses of the nodes that have dialled this one, and are not in its address book.
     pub fn newcomers(&self) -> Vec<String> {
         let table = self.hub.peer_table();

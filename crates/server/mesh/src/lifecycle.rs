@@ -21,6 +21,8 @@ use crate::{
 
 const DIALS_AT_ONCE: usize = 4;
 const SHORTEST_TURN: Duration = Duration::from_millis(10);
+/// A dead zone's nodes that only requests want are dialled in turn, this far apart, and each at least every [`STEP_WITHIN`].
+const REDIAL_GAP: Duration = Duration::from_millis(100);
 
 /// Limits how many dials run at once, so that on a busy machine some finish in time instead of all timing
 /// out.
@@ -72,12 +74,21 @@ impl Hub {
             Some(Err(error)) => {
                 let (dropped, backoff) = peer.dial_failed(error.to_string());
                 self.stats.lock().messages_dropped += dropped;
-                sleep(backoff).await;
+                sleep(backoff.max(self.least_backoff(&peer))).await;
             }
             None => {}
         }
         peer.dial_ended();
         self.resume(&peer);
+    }
+
+    fn least_backoff(&self, peer: &Peer) -> Duration {
+        let table = self.peer_table();
+        if !self.uses_relays(&table) || !peer.is_redialled_for_requests() {
+            return Duration::ZERO;
+        }
+        let all = table.peers.values().filter(|it| it.is_redialled_for_requests()).count();
+        STEP_WITHIN.min(REDIAL_GAP * all.saturating_sub(1) as u32)
     }
 
     /// Returns when the link has closed.

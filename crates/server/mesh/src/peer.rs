@@ -44,6 +44,8 @@ struct PeerState {
     /// The strongest reason to flush that the pacer has been told of.
     listed: Option<Class>,
     chosen: Option<ChosenLink>,
+    /// It has been sent something urgent that no relay may carry.
+    is_partner: bool,
     /// Includes the backoff after a failure.
     dialling: bool,
     /// Why the last dial failed and the pauses to come, until there is a link again.
@@ -122,6 +124,7 @@ impl Peer {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> PushOutcome {
         let state = &mut *self.state.lock();
+        state.is_partner |= class == Class::Replication;
         let (is_congested, mut frame) = (state.is_congested() || traffic.is_request(), Vec::new());
         if !is_congested && state.outbox.len() >= MAX_OUTBOX_BYTES {
             return PushOutcome::Dropped;
@@ -177,6 +180,12 @@ impl Peer {
 
     pub fn is_unreachable(&self) -> bool {
         self.state.lock().failure.is_some()
+    }
+
+    /// Whether it is being dialled again and again, though relays may carry all that it is sent.
+    pub fn is_redialled_for_requests(&self) -> bool {
+        let state = self.state.lock();
+        state.dialling && state.failure.is_some() && !state.is_partner
     }
 
     /// Empties the outbox, whose messages are stale by now. Returns how many there were, and how long to

@@ -9,6 +9,9 @@
 //!
 //! A node probes only its own links, and only while messages use them. A relay that cannot go on says so to the node before it, which
 //! then tries its other ways. So the failure of any hop reaches the sender, whose last way is a direct link.
+//!
+//! When a zone dies, two teams may get new hubs at once, and each would go on writing to the other's old one. So a node that misses a hub
+//! probes the rest of that team. Their echoes name the successor, and the link to it is up by the time that it is elected.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -17,8 +20,10 @@ use tollgate_topology::{NodeId, Now};
 use crate::handshake::STEP_WITHIN;
 
 /// Together, these two are the longest that messages go on being sent to a dead corner while the other works.
-const PROBE_EVERY: Duration = Duration::from_millis(100);
+pub const PROBE_EVERY: Duration = Duration::from_millis(100);
 const ECHO_WITHIN: Duration = Duration::from_millis(200);
+/// A busy hub writes in every beat. One that has missed several is avoided while the other corner works, which costs next to nothing.
+pub const BUSY_HUB_MISSED_AFTER: Duration = Duration::from_millis(60);
 /// The bounds of the adaptive timeout after which a silent link's whole stage is skipped. It is short only while other echoes are
 /// prompt, since a cluster that is merely slow would only be slowed further by N² direct dials.
 pub const ECHO_TIMEOUT: RangeInclusive<Duration> = ECHO_WITHIN..=Duration::from_secs(4);
@@ -56,7 +61,7 @@ impl Hop {
         if wants_probe {
             self.unanswered.get_or_insert(now);
         }
-        let health = match self.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since)) {
+        let health = match self.silence(now) {
             silence if silence < ECHO_WITHIN => Health::Good,
             silence if !self.has_echoed && silence < STEP_WITHIN || silence < echo_timeout() => {
                 Health::Doubtful
@@ -64,6 +69,10 @@ impl Hop {
             _ => Health::Dead,
         };
         (health, wants_probe)
+    }
+
+    pub fn silence(&self, now: Now) -> Duration {
+        self.unanswered.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
     /// Returns the silence that this ends, if any.

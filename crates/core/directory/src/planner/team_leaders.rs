@@ -113,7 +113,9 @@ fn spread_over_zones(now: Now, recent: &mut RecentChoices, cluster: &ClusterMode
         let Some(best) = seat.nodes.iter().copied().filter(is_fit).min_by_key(|&node| count(node)) else {
             continue;
         };
-        if seat.leader.is_none_or(|leader| is_count_whole && count(best) + slack < count(leader)) {
+        // The only follower of a team that lacks a node has all its clients, and could not lead as well.
+        let may_move = is_count_whole && seat.nodes.iter().all(|&node| !cluster.hosts[node].is_down);
+        if seat.leader.is_none_or(|leader| may_move && count(best) + slack < count(leader)) {
             if let Some(earlier) = seat.leader.replace(best) {
                 *led.entry(zone(earlier)).or_default() -= 1;
                 recent.0.entry(best).or_insert(now);

@@ -445,6 +445,7 @@ impl<T: Copy> ShardClient<T> {
         let Some(health) = self.healths.get_mut(&route.group) else { return };
         if serving {
             self.news |= health.end_detour();
+            health.hear_probe_answer(now);
             self.heard(now, route.group);
         } else if leader.is_some()
             && leader == route.leader

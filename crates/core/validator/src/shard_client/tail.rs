@@ -3,18 +3,21 @@
 //! The shard may only have stalled, and copies of them all would then add to its queue. So only the newest write is repeated, as a
 //! *scout*, and its reply passes the others over. TCP's tail loss probe reasons in the same way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use tollgate_topology::Now;
 
 use super::ShardClient;
 use super::calls::RequestKind;
+use crate::health::PASSED_OVER_BY;
 
-/// By then a dead relay is no longer used. It doubles with each scout that is lost.
+/// By then a dead relay is no longer used. It doubles with each scout that is lost. A scout goes sooner if a probe shows that the way works again.
 const SCOUT_AFTER: Duration = Duration::from_millis(300);
 
 impl<T: Copy> ShardClient<T> {
     pub(super) fn send_scouts(&mut self, now: Now, wanted: impl Fn(&T) -> bool) {
+        let back = self.healths.iter_mut().filter_map(|(&group, it)| take(&mut it.is_back).then_some(group));
+        let back = Vec::from_iter(back);
         if self.calls.singles.is_empty() {
             return;
         }
@@ -42,7 +45,11 @@ impl<T: Copy> ShardClient<T> {
         for (group, (latest, write)) in tails {
             let Some((.., place)) = write else { continue };
             let losses = self.calls.singles[place].losses;
-            if self.quick.contains(&group) && now >= latest + SCOUT_AFTER * 2_u32.saturating_pow(losses) {
+            let wait = match back.contains(&group) {
+                true => PASSED_OVER_BY,
+                false => SCOUT_AFTER * 2_u32.saturating_pow(losses),
+            };
+            if self.quick.contains(&group) && now >= latest + wait {
                 self.resend(now, place);
                 let scout = &mut self.calls.singles[place];
                 (scout.losses, scout.is_scout) = (losses + 1, true);

@@ -71,6 +71,23 @@ async fn a_follower_returns_to_a_leader_that_has_its_links_again() {
 }
 
 #[tokio::test]
+async fn two_new_hubs_find_each_other_and_a_stale_view_does_not_part_them() {
+    let nodes = four_teams(FORMAT).await;
+    for old in [0, 3] {
+        nodes.iter().filter(|it| it.id != nodes[old].id).for_each(|it| nodes[old].cut_from(it));
+        nodes[old + 1..old + 3].iter().for_each(|it| it.mesh.set_own_hub(Some(nodes[old + 1].id)));
+    }
+    [(2, 5), (2, 4), (1, 5)].into_iter().for_each(|(from, to)| nodes[from].cut_from(&nodes[to]));
+    nodes[2].reach(&nodes[5], REQUEST).await;
+
+    let mut view = nodes.each_ref().map(|it| it.id);
+    view.swap(9, 10);
+    nodes[1].mesh.set_teams(teams_of(&view), ClusterFormat::at(FORMAT));
+    assert_eq!(nodes[1].mesh.teams().hub_of(NodeId(6)), Some(NodeId(5)));
+    assert_eq!(nodes[1].mesh.teams().hub_of(NodeId(12)), Some(NodeId(11)));
+}
+
+#[tokio::test]
 async fn hubs_that_each_take_the_next_for_the_last_hub_make_no_loop() {
     let (_, nodes) = cluster::<5>(MeshRouting::Grid).await;
     for (node, next) in nodes.iter().zip([2, 3, 4, 2].map(NodeId)) {
