@@ -22,7 +22,7 @@ impl Busyness {
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.share_at(now) >= BUSY_SHARE
+        self.share_at(now) >= crate::switch!("TG_BUSY", BUSY_SHARE)
     }
 
     fn share_at(&self, now: Duration) -> f32 {

@@ -135,7 +135,7 @@ impl UsualWrite {
 
     /// A write that takes longer has queued.
     fn longest(&self) -> Duration {
-        self.local.max(self.time * 5 / 4) + QUEUEING
+        self.local.max(self.time * 5 / 4) + QUEUEING.mul_f32(crate::switch!("TG_QUEUE", 50.0) / 50.0)
     }
 }
 

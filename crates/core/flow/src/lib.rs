@@ -38,3 +38,13 @@ pub use link_queue::{LinkQueue, LinkTraffic};
 pub use refusal_pace::RefusalPace;
 pub use shared_rate::SharedRate;
 pub use stream_queue::{Served, StreamQueue, TaggedRequest, cost};
+
+/// A switch for trials on real machines.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f32> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}

@@ -80,7 +80,7 @@ impl Backlog {
     }
 
     pub fn note_final_answer(&mut self, failures: u32) {
-        self.earn(if failures == 0 { RETRIES_PER_ANSWER } else { RETRIES_PER_ANSWERED_RETRY });
+        self.earn(if failures == 0 { RETRIES_PER_ANSWER } else { *EARNED });
     }
 
     /// How many calls are in line.
@@ -159,3 +159,7 @@ mod tests {
         assert_eq!(drain(&mut backlog), [3, 0, 4, 1, 5, 2]);
     }
 }
+
+static EARNED: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+    std::env::var("TG_RETRIES").map_or(RETRIES_PER_ANSWERED_RETRY, |it| it.parse().unwrap())
+});
