@@ -59,11 +59,12 @@ pub struct Cluster {
     is_measuring: bool,
     /// Requests and replies take so many more steps.
     pub delay: u32,
+    pub clients_route: bool,
     pub costs: Costs,
 }
 
 impl Cluster {
-    pub fn new(nodes: usize) -> Self {
+    pub fn new(nodes: usize, shards_of_a_team: usize) -> Self {
         let profile = |number: usize| NodeProfile {
             name: number.to_string(),
             zone: (number % 3).to_string(),
@@ -72,8 +73,8 @@ impl Cluster {
             role: NodeRole::Both,
         };
         let ledger = Ledger { id: LedgerId([0; 16]), issuer: PublicKey([0; 32]) };
-        let (profiles, settings) =
-            ((0..nodes).map(profile).collect(), Settings { balancing: false, ..Settings::default() });
+        let (profiles, replicas_per_node) = ((0..nodes).map(profile).collect(), Some(shards_of_a_team as u32));
+        let settings = Settings { balancing: false, replicas_per_node, ..Settings::default() };
         let genesis = Genesis::lay_out(ledger, TagKey([1; 16]), profiles, 3, Vec::new(), settings).unwrap();
         let founder = |NodeProfile { name, zone, peer_address, .. }| {
             (WitnessProfile { name, zone, peer_address }, DiskId(0))
@@ -107,13 +108,15 @@ impl Cluster {
             step: 0,
             is_measuring: false,
             delay: 0,
+            clients_route: true,
             costs: Costs::default(),
         }
     }
 
-    /// Gives the request to the first or the second follower of the payment's home.
+    /// Gives the request to the first or the second follower of the payment's home, or of any shard if clients do not route.
     pub fn ask(&mut self, payment: PaymentId, request: ClientRequest<Payment>) {
-        let members = self.map.route(payment.prefix()).membership.nodes();
+        let any = u32::from_le_bytes(*payment.0[24..].first_chunk().expect("an ID is longer"));
+        let members = self.map.route(if self.clients_route { payment.prefix() } else { any }).membership.nodes();
         let mut followers = members.filter(|&it| self.nodes[index(it)].leader != it);
         let follower = followers.nth(usize::from(payment.0[20] % 2)).expect("a team has one leader");
         drop(followers);
@@ -155,6 +158,7 @@ impl Cluster {
         let (mut buffer, mut sent) = (Vec::with_capacity(256 << 10), Vec::with_capacity(1024));
         let began = cpu_time();
         node.lane.hold_proposals(phase != 2);
+        node.lane.hold_bundles(!is_round && node.replies.is_empty());
         node.turn(STEP * step, &mail, packet, &mut buffer, &mut sent);
         *(if leads { &mut self.costs.leaders } else { &mut self.costs.followers }) += cpu_time() - began;
 

@@ -4,7 +4,8 @@
 //! as small, and caches as cold, as on separate machines. Messages are encoded and decoded. There are no sockets, disks or signatures.
 //!
 //! Two arguments give another number of nodes, and of payments for each node in each beat. The defaults make 500,000 a second.
-//! A third delays each request and reply by so many milliseconds, to show what a payment costs when the cluster is slow.
+//! A third delays each request and reply by so many milliseconds, to show what a payment costs when the cluster is slow. A fourth gives the
+//! shards of a team, and a fifth of 0 has clients that do not route.
 
 mod cluster;
 mod disk;
@@ -47,7 +48,9 @@ fn main() {
     let argument = |at, default| std::env::args().nth(at).map_or(default, |it| it.parse().expect("a number"));
     let (nodes, payments, delay_ms) = (argument(1, 54), argument(2, 56), argument(3, 0));
     let warming_beats = 30 + delay_ms;
-    let (mut cluster, mut random, mut coins) = (Cluster::new(nodes), StdRng::seed_from_u64(1), Vec::new());
+    let mut cluster = Cluster::new(nodes, argument(4, 3));
+    cluster.clients_route = argument(5, 1) > 0;
+    let (mut random, mut coins) = (StdRng::seed_from_u64(1), Vec::new());
     let owner = output(&mut random, 100_000);
     (0..200).for_each(|_| cluster.beat());
     for _ in 0..warming_beats + MEASURED_BEATS {
