@@ -11,7 +11,7 @@ use tollgate_topology::{GroupId, NodeId, Now};
 
 use crate::LaneMessage;
 
-/// Longer than a beat.
+/// Longer than a short beat.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// A bundle takes no part that would bring it over this size.
 const FULL_BYTES: usize = 128 << 10;

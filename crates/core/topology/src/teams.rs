@@ -10,8 +10,9 @@ use crate::{NodeId, Route};
 
 /// Up to this many hubs link directly, which is a grid of one row.
 const MOST_IN_ONE_ROW: usize = 24;
-/// Teams' leaders are small machines, and are bound by their packets sooner.
-const MOST_LEADERS_IN_ONE_ROW: usize = 16;
+/// Teams' leaders are small machines, and are bound by their packets sooner. More than this write to each other less often.
+const MOST_LEADERS_ON_SHORT_BEAT: usize = 16;
+const MOST_LEADERS_IN_ONE_ROW: usize = 40;
 /// A request passes at most one relay of each [`Stage`].
 pub const MOST_RELAYS: u8 = 3;
 
@@ -77,7 +78,8 @@ impl Teams {
     pub fn of(teams: Vec<Team>) -> Self {
         let index = teams.iter().enumerate().flat_map(|(at, team)| team.members().map(move |it| (it, at)));
         let row = Self { index: index.collect(), columns: teams.len(), teams };
-        if row.are_many() { row.squared() } else { row }
+        let most = if row.has_followers() { MOST_LEADERS_IN_ONE_ROW } else { MOST_IN_ONE_ROW };
+        if row.teams.len() > most { row.squared() } else { row }
     }
 
     /// The same teams in rows of about √N, however few they are.
@@ -102,9 +104,9 @@ impl Teams {
         self.index.len() > self.teams.len()
     }
 
-    /// Whether there are too many hubs to link directly.
+    /// Whether there are too many hubs for a node to write to them all whenever it likes.
     pub fn are_many(&self) -> bool {
-        self.teams.len() > if self.has_followers() { MOST_LEADERS_IN_ONE_ROW } else { MOST_IN_ONE_ROW }
+        self.teams.len() > if self.has_followers() { MOST_LEADERS_ON_SHORT_BEAT } else { MOST_IN_ONE_ROW }
     }
 
     pub fn team_of(&self, node: NodeId) -> Option<&Team> {
@@ -274,10 +276,10 @@ mod tests {
     }
 
     #[test]
-    fn two_dozen_hubs_link_directly_and_more_prefer_a_full_grid() {
+    fn a_few_dozen_hubs_link_directly_and_more_prefer_a_full_grid() {
         let columns = [0, 18, 24, 25, 53, 54, 60].map(|nodes| teams(&[], nodes).columns());
         assert_eq!(columns, [1, 18, 24, 5, 8, 6, 6]);
-        assert_eq!([16, 18, 36].map(|count| teams(&shards(count, |_| 0), 3 * count).columns()), [16, 3, 6]);
+        assert_eq!([16, 40, 42].map(|count| teams(&shards(count, |_| 0), 3 * count).columns()), [16, 40, 7]);
     }
 
     #[test]

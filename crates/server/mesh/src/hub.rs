@@ -26,7 +26,7 @@ use crate::{
     peer::{Flush, Peer},
     receive::Inbox,
     relay::ECHO_TIMEOUT,
-    timetable::{CommonClock, Stop},
+    timetable::{Beat, CommonClock},
     trailer::{TeamWord, Trailer},
 };
 
@@ -150,8 +150,8 @@ impl Hub {
     /// Takes up the beat or leaves it, and follows the common clock.
     pub fn review_beat(&self) {
         let (table, now) = (self.peer_table(), self.now());
-        let timetable = Stop::all_for(&table.teams).filter(|_| self.load.is_busy());
-        self.pacer.lock().keep_to(now, timetable.map(|stops| self.clock.timetable(stops)));
+        let beat = Beat::of(&table.teams).filter(|_| self.load.is_busy());
+        self.pacer.lock().keep_to(now, beat.map(|it| self.clock.timetable(it)));
     }
 
     pub fn set_teams(&self, teams: Teams, has_long_paths: bool) {

@@ -47,7 +47,7 @@ mod waiting_room;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::{io, pin::Pin, time::Instant, vec};
+use std::{io, pin::Pin, time::Duration, time::Instant, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
@@ -238,6 +238,11 @@ impl Mesh {
     pub fn next_entries(&self, after: Instant) -> Option<Instant> {
         let started = self.hub.started.into_std();
         Some(started + self.hub.pacer.lock().next_entries(after.saturating_duration_since(started))?)
+    }
+
+    /// How long a round should wait for the lane's last entries to commit. Their replies would otherwise wait for the next.
+    pub fn commit_grace(&self) -> Duration {
+        self.hub.pacer.lock().commit_grace()
     }
 
     /// Makes rounds several times shorter, unless the node keeps to the timetable.

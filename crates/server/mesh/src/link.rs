@@ -55,7 +55,7 @@ impl Link {
         };
         // Without this the link still works, so an error is ignored.
         #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
+        let _ = tune(&socket);
         // It holds one outbox at most.
         tls.set_buffer_limit(None);
         let (reader, socket) = socket.into_split();
@@ -140,6 +140,18 @@ impl Link {
         }
         Ok(())
     }
+}
+
+/// BBR spreads a write over the time that the link's mean rate would need. A beat's entries are a burst, for which a commit waits.
+#[cfg(target_os = "linux")]
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    let socket = socket2::SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    if socket.tcp_congestion()?.starts_with(b"bbr") {
+        // Only the second is open to every user.
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+    }
+    Ok(())
 }
 
 struct WithoutWaiting<'a>(&'a OwnedWriteHalf);

@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use tollgate_topology::Now;
 
-use crate::timetable::BEAT;
+use crate::timetable::SHORTEST_BEAT;
 
 /// A hub stays busy while direct links would need this share of the packet budget for its requests and replies.
 const REQUESTS_SHARE: f64 = 0.4;
@@ -55,7 +55,7 @@ impl Load {
 
     /// Notes a request or a reply that this node sends or relays.
     pub fn count_message(&self, now: Now, destination: &DirectRound) {
-        let round = now.as_micros() as u64 / BEAT.as_micros() as u64;
+        let round = now.as_micros() as u64 / SHORTEST_BEAT.as_micros() as u64;
         if destination.0.load(Relaxed) < round {
             destination.0.store(round, Relaxed);
             self.direct_packets.fetch_add(1, Relaxed);

@@ -18,7 +18,7 @@ use std::{
 
 use tollgate_topology::{NodeId, Now, Teams};
 
-use crate::timetable::{BEAT, Stop, Timetable};
+use crate::timetable::{SHORTEST_BEAT, Stop, Timetable};
 
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to relays.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
@@ -146,6 +146,12 @@ impl Pacer {
         Some(self.departures.as_ref()?.timetable.next(stop, after))
     }
 
+    /// How long a hub's round waits for its last entries to commit.
+    pub fn commit_grace(&self) -> Duration {
+        let departures = self.departures.as_ref().filter(|_| self.seat.hub.is_some());
+        departures.map_or(Duration::ZERO, |it| it.timetable.beat.commit_grace)
+    }
+
     pub fn note_entries(&mut self) {
         self.has_entries = true;
     }
@@ -189,7 +195,7 @@ impl Pacer {
             *due = self.seat.stops().map(|stop| timetable.next(stop, now));
             let [first, second] = *due;
             self.paid = first.min(second);
-            self.last_cost = if first == second { BEAT } else { first.abs_diff(second) };
+            self.last_cost = if first == second { timetable.beat.length } else { first.abs_diff(second) };
             self.take(taken, |seat, node, class, wanted| {
                 let is_due =
                     seat.leads(node) || if seat.is_in_row(node) { is_row_due } else { is_column_due };
@@ -242,7 +248,7 @@ impl Pacer {
             // packet for each hub and member, which a hub with many links cannot afford.
             Some(Departures { timetable, .. }) => {
                 self.seat.stops() == [Stop::Row; 2]
-                    && self.packet_cost * 2 * (self.seat.teams.columns() as u32 + 1) <= BEAT
+                    && self.packet_cost * 2 * (self.seat.teams.columns() as u32 + 1) <= SHORTEST_BEAT
                     && timetable.next(Stop::Entries, now) < timetable.next(Stop::Row, now)
             }
             // A round that is paced by its turns or entries has packets to spare.
@@ -284,7 +290,7 @@ mod tests {
     use tollgate_topology::Team;
 
     use super::*;
-    use crate::timetable::CommonClock;
+    use crate::timetable::{Beat, CommonClock};
 
     const START: Now = Duration::from_secs(1);
     const STEP: Duration = Duration::from_micros(100);
@@ -415,7 +421,7 @@ mod tests {
     /// A node that has just made its entries.
     fn on_timetable(teams: &Arc<Teams>, node: u32) -> (Pacer, Timetable, Now) {
         let (mut pacer, timetable) =
-            (Pacer::new(3_000), CommonClock::default().timetable(Stop::all_for(teams).unwrap()));
+            (Pacer::new(3_000), CommonClock::default().timetable(Beat::of(teams).unwrap()));
         let now = timetable.next(Stop::Entries, START);
         pacer.set_place(teams, NodeId(node));
         pacer.keep_to(now, Some(timetable));
@@ -429,6 +435,7 @@ mod tests {
             (teams(54, 1), 0, vec![(Stop::Row, 1), (Stop::Column, 6)]),
             (teams(54, 3), 0, vec![(Stop::Row, 3), (Stop::Column, 18)]),
             (teams(16, 3), 0, vec![(Stop::Row, 45)]),
+            (teams(40, 3), 0, vec![(Stop::Row, 117)]),
             (teams(18, 3), 1, vec![(Stop::Team, 0)]),
         ] {
             let (mut pacer, timetable, mut now) = on_timetable(&teams, node);
@@ -463,13 +470,13 @@ mod tests {
             let (mut pacer, timetable, now) = on_timetable(&teams(54, 1), 0);
             [1, 6, 99].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
             pacer.keep_to(now, stays.then_some(timetable));
-            assert_eq!(flushed(&mut pacer, now + BEAT).len(), 3);
+            assert_eq!(flushed(&mut pacer, now + timetable.beat.length).len(), 3);
         }
     }
 
     #[test]
     fn a_few_nodes_that_share_the_leading_keep_to_no_timetable() {
-        assert_eq!(Stop::all_for(&teams(18, 1)), None);
+        assert_eq!(Beat::of(&teams(18, 1)), None);
     }
 
     #[test]

@@ -2,18 +2,17 @@
 //!
 //! A request waits for its sender's round, for its relay's, and for its leader's next entry. If the nodes' rounds fall at random, each
 //! wait lasts up to a whole round, and a payment waits for the unluckiest of its requests. So busy nodes keep a common *beat*, with
-//! evenly spaced *stops*: followers write to their leaders, hubs write along their rows, then along their columns, and then they make entries.
+//! *stops*: followers write to their leaders, hubs write along their rows, then along their columns, and then they make entries.
 //!
-//! It is only a matter of speed. A node that is out of step makes its messages wait for up to a beat. See journal/decisions/timetable.md.
+//! It is only a matter of speed. A message that misses a stop waits for a whole beat, so the stops of a large cluster lie further apart
+//! than nine trips in ten take. See journal/decisions/a-commit-in-a-beat.md.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tollgate_topology::{Now, Teams};
 
-pub const BEAT: Duration = Duration::from_millis(7);
-/// A beat with all four stops is longer, which leaves each as much time. See journal/decisions/team-routing.md.
-const LONG_BEAT: Duration = Duration::from_millis(9);
+pub const SHORTEST_BEAT: Duration = Duration::from_millis(7);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
@@ -23,13 +22,37 @@ pub enum Stop {
     Entries,
 }
 
-impl Stop {
-    /// The stops of a beat, in order. A few nodes that share the leading have no beat, since their rounds are far shorter than one.
-    pub fn all_for(teams: &Teams) -> Option<&'static [Self]> {
-        match (teams.has_followers(), teams.rows() > 1) {
-            (true, true) => Some(&[Self::Team, Self::Row, Self::Column, Self::Entries]),
-            (true, false) => Some(&[Self::Team, Self::Row, Self::Entries]),
-            (false, _) => teams.are_many().then_some(&[Self::Row, Self::Column, Self::Entries]),
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Beat {
+    pub length: Duration,
+    /// The time of each [`Stop`], in their order. One may lie in the next beat.
+    stops_us: [u32; 4],
+    /// How long the row's stop waits for the last entries to commit, so that their grants and replies leave with it.
+    pub commit_grace: Duration,
+}
+
+impl Beat {
+    const FEW_TEAMS: Self = Self::new(SHORTEST_BEAT, [0, 2_333, 2_333, 4_666]);
+    /// A hub writes to dozens of others, which it can afford only seldom. But a commit and one trip then fit between two entries.
+    const ROW_OF_TEAMS: Self = Self {
+        commit_grace: Duration::from_micros(2_800),
+        ..Self::new(Duration::from_millis(13), [0, 3_500, 3_500, 8_000])
+    };
+    /// A commit and two trips fit into two beats.
+    const GRID_OF_TEAMS: Self = Self::new(Duration::from_millis(9), [0, 3_000, 6_000, 9_000]);
+    const GRID_OF_NODES: Self = Self::new(SHORTEST_BEAT, [0, 0, 2_333, 4_666]);
+
+    const fn new(length: Duration, stops_us: [u32; 4]) -> Self {
+        Self { length, stops_us, commit_grace: Duration::ZERO }
+    }
+
+    /// A few nodes that share the leading have no beat, since their rounds are far shorter than one.
+    pub fn of(teams: &Teams) -> Option<Self> {
+        match (teams.has_followers(), teams.are_many()) {
+            (true, _) if teams.rows() > 1 => Some(Self::GRID_OF_TEAMS),
+            (true, true) => Some(Self::ROW_OF_TEAMS),
+            (true, false) => Some(Self::FEW_TEAMS),
+            (false, are_many) => are_many.then_some(Self::GRID_OF_NODES),
         }
     }
 }
@@ -39,17 +62,15 @@ impl Stop {
 pub struct Timetable {
     /// How far the common clock is ahead of the node's.
     ahead: Duration,
-    stops: &'static [Stop],
+    pub beat: Beat,
 }
 
 impl Timetable {
-    /// A stop that the beat lacks counts as its first.
     pub fn next(self, stop: Stop, after: Now) -> Now {
-        let nth = self.stops.iter().position(|&it| it == stop).unwrap_or(0);
-        let beat = if self.stops.len() == 4 { LONG_BEAT } else { BEAT };
-        let offset = beat * nth as u32 / self.stops.len() as u32;
-        let past = (after + self.ahead + beat - offset).as_nanos() % beat.as_nanos();
-        after + beat - Duration::from_nanos(past as u64)
+        let Beat { length, stops_us, .. } = self.beat;
+        let offset = Duration::from_micros(stops_us[stop as usize].into());
+        let past = (after + self.ahead + 2 * length - offset).as_nanos() % length.as_nanos();
+        after + length - Duration::from_nanos(past as u64)
     }
 }
 
@@ -69,8 +90,8 @@ impl CommonClock {
         self.ahead_us.fetch_max(reading_us.saturating_sub(now.as_micros() as u64), Relaxed);
     }
 
-    pub fn timetable(&self, stops: &'static [Stop]) -> Timetable {
-        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)), stops }
+    pub fn timetable(&self, beat: Beat) -> Timetable {
+        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)), beat }
     }
 }
 
@@ -78,7 +99,7 @@ impl CommonClock {
 mod tests {
     use super::*;
 
-    const STOPS: &[Stop] = &[Stop::Team, Stop::Row, Stop::Column, Stop::Entries];
+    const BEAT: Beat = Beat::GRID_OF_TEAMS;
 
     #[test]
     fn a_newcomer_falls_into_step_to_within_the_quickest_trip_and_moves_nobody() {
@@ -90,9 +111,9 @@ mod tests {
             old.hear(age + sent + 2 * trip, new.reading_us(sent + trip));
         }
         let now = Now::from_secs(1);
-        let stop = old.timetable(STOPS).next(Stop::Column, age + now);
-        assert_eq!(stop, CommonClock::default().timetable(STOPS).next(Stop::Column, age + now));
-        assert_eq!(age + new.timetable(STOPS).next(Stop::Column, now), stop + Duration::from_micros(300));
+        let stop = old.timetable(BEAT).next(Stop::Column, age + now);
+        assert_eq!(stop, CommonClock::default().timetable(BEAT).next(Stop::Column, age + now));
+        assert_eq!(age + new.timetable(BEAT).next(Stop::Column, now), stop + Duration::from_micros(300));
     }
 
     #[test]
@@ -100,10 +121,10 @@ mod tests {
         let clock = CommonClock::default();
         for (reading_us, now) in [0, 1, 1 << 40, u64::MAX].into_iter().zip((0..).map(Now::from_secs)) {
             clock.hear(now, reading_us);
-            for stop in STOPS.iter().copied() {
-                let next = clock.timetable(STOPS).next(stop, now);
-                assert!(now < next && next <= now + LONG_BEAT);
-                assert_eq!(clock.timetable(STOPS).next(stop, next), next + LONG_BEAT);
+            for stop in [Stop::Team, Stop::Row, Stop::Column, Stop::Entries] {
+                let next = clock.timetable(BEAT).next(stop, now);
+                assert!(now < next && next <= now + BEAT.length);
+                assert_eq!(clock.timetable(BEAT).next(stop, next), next + BEAT.length);
             }
         }
     }

@@ -116,6 +116,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.serving().is_some()
     }
 
+    pub fn awaits_commit(&self) -> bool {
+        self.is_serving() && self.raft.applied_index() < self.raft.last_index()
+    }
+
     /// `None` unless it serves.
     pub(super) fn leadership(&self, now: Now) -> Option<Leadership<'_, D>> {
         self.lifecycle.leadership(self.id, &self.raft, now)

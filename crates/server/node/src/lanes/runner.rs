@@ -39,6 +39,8 @@ use crate::data_dir::die_of;
 /// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both, and
 /// the lanes are not crowded.
 const ENTRY_GAP: Duration = Duration::from_millis(4);
+/// On a long beat, a leader screens what has come this long before it makes entries. That turn is then short.
+const SCREEN_AHEAD: Duration = Duration::from_micros(1_500);
 
 pub struct LaneRunner<'a> {
     shared: &'a LaneShared,
@@ -57,6 +59,10 @@ pub struct LaneRunner<'a> {
     shard_replies: Callers<Option<ShardReply>>,
     /// When the leaders here were last allowed to make entries.
     last_entries: Instant,
+    /// Whether all earlier entries had committed by then. Otherwise a round would wait for the next commit in vain.
+    commits_in_a_beat: bool,
+    /// When a turn last took all the input.
+    last_emptied: Instant,
     earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
     closed: Closures,
@@ -133,6 +139,8 @@ impl<'a> LaneRunner<'a> {
             abandonments: Callers::default(),
             shard_replies: Callers::default(),
             last_entries: Instant::now(),
+            commits_in_a_beat: false,
+            last_emptied: Instant::now(),
             earlier_polls: EarlierPolls([Instant::now(); 2]),
             closed: Closures::default(),
             has_credit: true,
@@ -155,10 +163,16 @@ impl<'a> LaneRunner<'a> {
             responses.send_overdue();
             (mesh.join_round(self.index), mesh.round_due(self.index))
         });
-        let entries = mesh.next_entries(self.last_entries).filter(|&stop| stop.max(now) < due);
-        let due = entries.unwrap_or(due);
-        let turn = mailbox.turn_wanted(due, bell)?;
-        Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
+        let grace = mesh.commit_grace();
+        let (due, turn) = match mesh.next_entries(self.last_entries).filter(|&stop| stop.max(now) < due) {
+            Some(stop) if !grace.is_zero() && now < stop && self.last_emptied + SCREEN_AHEAD < stop => {
+                (stop - SCREEN_AHEAD, Turn::Remainder)
+            }
+            Some(stop) => (stop, Turn::Entries),
+            None if self.commits_in_a_beat && self.lane.awaits_commit() => (due + grace, Turn::Round),
+            None => (due, Turn::Round),
+        };
+        mailbox.turn_wanted(due, bell).map(|wanted| if wanted == Turn::Round { turn } else { wanted })
     }
 
     pub fn set_busy(&mut self, is_busy: bool) {
@@ -186,12 +200,15 @@ impl<'a> LaneRunner<'a> {
     fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool, is_on_beat: bool) {
         self.lane.hold_proposals(!may_make_entries);
         if may_make_entries {
-            self.last_entries = Instant::now();
+            (self.last_entries, self.commits_in_a_beat) = (Instant::now(), !self.lane.awaits_commit());
         }
         let mut inputs = std::mem::take(&mut self.inputs);
         match turn {
             Turn::Replication if !may_make_entries => mailbox.take_replication(&mut inputs),
-            _ => mailbox.take(&mut inputs),
+            _ => {
+                self.last_emptied = Instant::now();
+                mailbox.take(&mut inputs)
+            }
         }
         let now = self.shared.started.elapsed();
         // Client requests go last. Their payments reach the cache meanwhile, and they reuse the tasks that replies end.
