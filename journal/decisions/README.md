@@ -156,6 +156,7 @@
 - [A new leader seals from what it read as a candidate](sealing-from-a-reading.md)
 - [Attacking the security fixes](security-review.md)
 - [The follower and the index have shares of the feed](shares-of-the-feed.md)
+- [One key signs the tokens of many owners](signed-tokens.md)
 - [The simulator](simulator.md)
 - [Witnesses, routing and batches on 63 small machines](sixty-three-machines.md)
 - [A contested coin on a slow log](slow-contests.md)
