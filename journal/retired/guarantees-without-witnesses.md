@@ -38,7 +38,7 @@ A shard is **healthy** when it has a majority, and the replicas of that majority
 
 ## The open bugs, by promise
 
-Each of these breaks a promise above, or one of [the longer list](../../docs/guarantees.md), in the case that it names. [The README](../../README.md#known-issues) describes them all.
+Each of these breaks a promise above, or one of [the longer list](../../docs/guarantees.md), in the case that it names. [The README](../../docs/known-issues.md) describes them all.
 
 | promise | broken when |
 | --- | --- |

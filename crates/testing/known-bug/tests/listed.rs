@@ -1,4 +1,4 @@
-//! Holds the README, the journal and the tests to one list of open bugs.
+//! Holds the manual, the journal and the tests to one list of open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -51,10 +51,9 @@ fn each_open_bug_and_limit_has_a_test_that_is_expected_to_fail() {
 }
 
 #[test]
-fn the_readme_lists_exactly_the_open_bugs() {
-    let readme = fs::read_to_string(project("README.md")).unwrap();
-    let section = between(&readme, "\n## Known issues\n", "\n## ").pop_first().unwrap();
-    assert_eq!(between(&section, "(journal/open-bugs/", ".md)"), open_bugs());
+fn the_known_issues_are_exactly_the_open_bugs() {
+    let page = fs::read_to_string(project("docs/known-issues.md")).unwrap();
+    assert_eq!(between(&page, "(../journal/open-bugs/", ".md)"), open_bugs());
 }
 
 #[test]
