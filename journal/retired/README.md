@@ -1,6 +1,7 @@
 # Designs and lists that were replaced
 
 - [Every change up to 657d967a](changes-until-657d967a.md)
+- [Every change in 1.0.0 and deabbc1e](changes-until-deabbc1e.md)
 - [Coins in memory: bytes and cache misses](coin-memory.md)
 - [The figures of e2d949f and f27bd9e](earlier-figures.md)
 - [The figures before team leaders](figures-before-team-leaders.md)
