@@ -194,3 +194,6 @@ We wrote each down before borrowing its cluster.
 10. With the present shards and stores that keep up, what does the full ledger carry, with every zone up and with one down? How long does it take to serve again after every process is killed, and to repair a lost machine?
 11. Can that ledger be restored from its archive alone within 30 minutes? We asked this on the machines of question 10, and wrote it down afterwards.
 12. Does the grid of 70 teams carry twice what 36 do, and what fills first?
+13. On 63 machines, three times each: what do 500,000 a second, a zone that is cut off and returns, a dead or frozen node, distant zones, a slow tenth and twice the capacity cost?
+14. How does the rate that is carried grow from 63 machines to about 250, with stores that keep up and more load machines?
+15. On the full ledger, three times each and long enough for checkpoints: the headline and the million. At half load, with clients recorded: a lost machine, growing and draining, and every process killed. Then a restore.
