@@ -1,5 +1,5 @@
 //! What kind of payments a load is made of, and who sends them. `workloads/retail.toml` explains the usual keys, and
-//! docs/benchmarking.md the others.
+//! workloads/README.md the others.
 
 mod check;
 mod shapes;
