@@ -1,4 +1,4 @@
-"""Runs the examples of the guide, and of the pages on assets, freezes and policies, as they are written."""
+"""Runs the examples of the guide, and of the pages that go on from it, as they are written."""
 
 import os
 import re
@@ -10,7 +10,7 @@ from conftest import BINARY, ROOT, up
 
 
 def examples(language: str) -> str:
-    pages = "guide.md", "assets.md", "freezes.md", "policies.md"
+    pages = "guide.md", "coins.md", "wallet.md", "assets.md", "freezes.md", "policies.md"
     text = "".join((ROOT / "docs" / page).read_text() for page in pages)
     blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
     assert blocks
