@@ -1,5 +1,7 @@
 # A node at the full ledger's size
 
+Subject: Disks and memory
+
 - **Decision:** `bench --idle-coins` fills a ledger with wide mints. Nodes of this size keep three large shards each, and get higher rates for checkpoints and snapshots. A node does not return the gaps that growth leaves.
 - **Status:** In use. The aim of 40 bytes a coin is met by a two-core node, and was missed by one that is sized for 32 cores. That miss and the soak's growth were [traced later](flat-memory.md).
 - **Key figure:** A two-core node with 121 million coins takes 35 bytes a coin, under load and through checkpoints and a repair.

@@ -1,5 +1,7 @@
 # What a payment costs in a team leader's lane
 
+Subject: Speed
+
 - **Decision:** A leader screens ordinary writes where they lie in their message, two nodes exchange one bundle of requests a turn, and Claims are quiet. A lane's scans stay cheap when it is slow.
 - **Status:** In use. These are stages 2 to 4 of [the plan for whole batches](whole-batches.md#the-stages-that-remain). Stage 6 is not built, since real machines show that it could gain only about 1%.
 - **Key figure:** On 54 simulated nodes a payment takes 0.52 messages of requests and replies, where it took 1.93. The leader's lane takes about 13% less. We aimed at half.

@@ -1,5 +1,7 @@
 # What a commit waits for on a small machine
 
+Subject: Speed
+
 - **Decision:** The log's thread goes first like the lanes, and background work last. A follower syncs before it applies. A growing log finds its next file stamped. Followers make two thirds of a team's uploads.
 - **Status:** In use. A commit's replication is still twice its floor, or more.
 - **Key figure:** On 63 two-core machines a write of the log takes 0.8 ms and one flush, where it took 1.3 to 2 ms and two.

@@ -1,5 +1,7 @@
 # Losing a zone at 500,000 a second
 
+Subject: Overload and slow machines
+
 - **Decision:** A validator keeps its limit on a congested shard for as long as the limit is used up. Payments that the limit would refuse are turned away before their signatures are checked.
 - **Status:** In use since f6d8d64 and 3ab31aa.
 - **Key figure:** With a zone gone and two very slow survivors among 27 nodes, the median payment took 7 s before, and takes 0.1 to 0.7 s now. On 63 machines the slowest took 54 s, and now 6.2.

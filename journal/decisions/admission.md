@@ -1,5 +1,7 @@
 # Admission
 
+Subject: Overload and slow machines
+
 - **Decision:** A node takes requests only as fast as its lanes accept them, serves clients by fair queueing, and refuses excess work on
   arrival.
 - **Status:** In use, except for refusing on arrival, which [retry-storms.md](retry-storms.md) replaced. [Backpressure](backpressure.md) later replaced the halved batches and the limit on a queue's length, and

@@ -1,5 +1,7 @@
 # A replica that is far behind acknowledges new entries in an annex
 
+Subject: Replication, splits and moves
+
 - **Decision:** If a majority needs a replica that lacks a snapshot or a long log, the leader also sends it the new entries. It syncs them beside its log, and they commit.
 - **Status:** In use, from format 27.
 - **Key figure:** On real processes whose snapshots were held up for as long as we liked, the slowest payment took 1.5 s, through the deaths of both other nodes in turn. Before, the shards stopped until the copy ended. **Near the peak on 63 machines the aim of 2 s is missed:** the slowest took 8.1 s, though every shard had its annex within 0.5 s.

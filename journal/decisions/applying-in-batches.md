@@ -1,5 +1,7 @@
 # Screening and applying in batches
 
+Subject: Speed
+
 - **Decision:** A leader screens a turn's writes together and packs each at once. Every replica applies the entry from its bytes, through one reused batch. Claims lie in one table, by tag.
 - **Status:** In use. We aimed to halve a shard's work, and saved 44% on real nodes. The floor of 3.5 µs is still far off.
 - **Key figure:** On three real nodes, a shard's code takes 9.5 to 9.7 µs a payment, where it took 17.2. The three applies take 4.8 to 5.0, against 9.0.

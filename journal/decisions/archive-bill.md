@@ -1,5 +1,7 @@
 # What the archive's routine requests cost
 
+Subject: The archive
+
 - **Decision:** The endless checks go a hundred times slower in buckets, and a file's label stands in for its receipt.
 - **Status:** In use. [Later changes](stores-at-scale.md) took the bill to $21.5, and moved the scrub to the exporter.
 - **Key figure:** A node that leads four shards costs $23.7 a month in requests, at S3's list prices.

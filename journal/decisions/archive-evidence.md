@@ -1,5 +1,7 @@
 # What a shard must know before it drops a record
 
+Subject: The archive
+
 - **Decision:** The log fixes a segment's end before anybody uploads it. A shard trims, or raises its horizon, only when a majority of its voters have seen the file by their own paths. Nodes read
   the archive back slowly, and one that lacks the archive lets others lead.
 - **Status:** In use since a7a6f68.

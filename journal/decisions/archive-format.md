@@ -1,5 +1,7 @@
 # The archive's format
 
+Subject: The archive
+
 - **Decision:** Segments are named by their start alone, so they never overlap. Each Parquet file begins with a checksummed index of our own. A payment is stored once, as it was sent.
 - **Status:** In use. Nodes upload to it from their [spools](spool.md), and [the feed](feed.md) and [the horizon](horizon.md) read
   it. It is tested against a directory, s3s-fs and DuckDB.

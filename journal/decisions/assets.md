@@ -1,5 +1,7 @@
 # Several assets in one ledger
 
+Subject: Assets, issuers and imports
+
 - **Decision:** an asset is its code of 8 bytes. Version 2 of a payment lists the assets after the reference, a coin's tag covers its asset, and registering an asset is a rotation.
 - **Status:** stands.
 - **Key figure:** a coin stays at 24 bytes, and `retail` in the founding asset costs the lanes 0 to 0.4% more.

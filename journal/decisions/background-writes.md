@@ -1,5 +1,7 @@
 # What a node writes besides its log
 
+Subject: Disks and memory
+
 - **Decision:** Segments are encoded once and written past the page cache in small steps. Shards upload in turns. A shard's log grows to 192 MiB between checkpoints.
 - **Status:** In use, except that large writes are [no longer stamped ahead](disk-stalls.md), and logs and steps are [smaller](new-blocks.md).
 - **Key figure:** A payment writes 2.66 kB with both stores, once the log has its full size. It was 2.7 kB without them, and the aim is 2.6.

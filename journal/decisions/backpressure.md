@@ -1,5 +1,7 @@
 # Floods and the slowest node
 
+Subject: Overload and slow machines
+
 - **Decision:** A lane that falls behind signals backpressure, and validators then refuse the requests of floods for the shards that it
   leads.
 - **Status:** Replaced by [credit](credit.md). The rules for a silent shard, at the end, still hold.

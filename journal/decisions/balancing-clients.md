@@ -1,5 +1,7 @@
 # Clients that do not make trouble worse
 
+Subject: Overload and slow machines
+
 - **Decision:** A client balances over a few endpoints, keeps a window at each, and pays for retries from a budget. The SDK, the generator and `import`
   share that code. [The protocol](../../docs/protocol.md#rules-for-clients) has the rules.
 - **Status:** In use. The constants were reasoned, and none has been tuned.

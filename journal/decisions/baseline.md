@@ -1,5 +1,7 @@
 # Baseline
 
+Subject: Speed
+
 - **Decision:** Later versions are measured against 0bcd02d, the first commit that works from end to end.
 - **Status:** The commit is still the baseline. [one-machine.md](one-machine.md#against-the-baseline) has better figures for it, from a
   quiet machine.

@@ -1,5 +1,7 @@
 # One record and one timer for a batch of requests
 
+Subject: Speed
+
 - **Decision:** A validator writes each request once, into the bytes of its shard's batch. The batch has the record and the timer, and each payment keeps its `Attempt`. A payment is validated on its home's lane.
 - **Status:** In use since 48531c28, 916e71e9 and 2c7c1d8a. A batch now holds [a turn's requests for all shards](whole-batches.md).
 - **Key figure:** The lanes save about 0.6 µs a payment, of 14. The choice of lane takes 3.5 to 4.8 ms off the median.

@@ -1,5 +1,7 @@
 # Batches on the payment path
 
+Subject: Speed
+
 - **Decision:** Signatures are checked 32 to 63 at a time, an entry's tags are made together, and a leader hashes a payment once. The validator and its messages still work on single payments.
 - **Status:** These changes are in use. The redesign that is modelled here is not built. [A simpler one](batched-calls.md) later gave a batch one record and one timer.
 - **Key figure:** The lanes take 7 to 10% less time, and the signature threads 11% less. That is about 4 µs of 60 on three nodes.

@@ -1,5 +1,7 @@
 # Being paid safely
 
+Subject: SDKs and the wallet
+
 - **Decision:** A payee gives each invoice a key of its own, derived from the wallet's. Addresses are bech32m. The ledger itself refuses
   an output that anybody could spend. A client says "accepted" only for a node's answer that names the payment.
 - **Status:** [An invoice is now a reference](invoices.md), since losing the invoices' names lost their keys. The rest stands.

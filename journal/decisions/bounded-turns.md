@@ -1,5 +1,7 @@
 # What one client can make a lane do
 
+Subject: Overload and slow machines
+
 - **Decision:** A leader screens about 8,000 inputs for a shard in one turn, and an early child resumes where it waited. A slot is
   divided into parts of at most 32,768 coins. A full shard has a ceiling on its coins. Only the range map says which shards a payment needs.
 - **Status:** In use, except for the parts of a slot. [The new coin table](coin-tags.md#the-table) replaced those with parts of at

@@ -1,5 +1,7 @@
 # Trying to break freezes and the Java SDK
 
+Subject: Testing
+
 A model that had written neither used both on real processes, from the manual. The judgements below are model-labelled. The build was bb62e925, on a crowded machine with its files in memory.
 
 ## Freezes amid faults

@@ -1,5 +1,7 @@
 # Trying to break the stamped log, the rebuild, the upgrade and salvage
 
+Subject: Testing
+
 A reviewer who had written none of them looked for a lost ack, a wrong answer, a crash loop or unbounded growth. A suspicion counted only once a test failed. No lost ack and no wrong answer about a payment was found.
 
 ## What broke

@@ -1,5 +1,7 @@
 # Breaking the restore
 
+Subject: Testing
+
 - **Outcome:** Ten faults were found and fixed, and [an eleventh](../fixed-bugs/restore-reads-no-disk.md) later.
 - **Test:** `disasters::mishaps`, in the cluster tests.
 - **Cost:** A witness stores one more kind of record. After a restore with a cover, each input of a submission is looked up among the barred parents. That was not timed.

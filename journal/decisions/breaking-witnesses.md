@@ -1,5 +1,7 @@
 # Trying to break the witnessed commit
 
+Subject: Testing
+
 A reviewer who had written none of it looked for an order of faults, inside [the fault model](../../docs/guarantees.md#the-fault-model), that gives a wrong answer, a panic or a stall for good.
 [The rules](witnesses.md) had by then passed their model and 15,000 random schedules.
 

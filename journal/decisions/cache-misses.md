@@ -1,5 +1,7 @@
 # Cache misses in a replica
 
+Subject: Speed
+
 - **Decision:** Before a replica applies an entry, it prefetches the claims and the queued writes that the entry needs.
 - **Status:** It stands. We aimed to save 10 µs a payment on replicas and found 1.5, which is too little to show in a whole cluster on this machine.
   Prefetching across a turn's messages [won later](lane-cost.md), measured on a larger cluster.

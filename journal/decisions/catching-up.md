@@ -1,5 +1,7 @@
 # Catching up on what is left over, or first if the majority waits
 
+Subject: Replication, splits and moves
+
 - **Decision:** A member that no commit waits for gets old entries at a rate that falls as the leader's load rises. One that the majority needs gets them at once, and stores them before it applies them.
 - **Status:** In use.
 - **Key figure:** When a node returned after 20 s and its partner died, the slowest payment took 2.5 and 3.5 s, against 4.8 and 4.4. **The aim of 2 s is missed, and the pace has shown no gain.**

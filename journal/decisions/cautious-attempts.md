@@ -1,5 +1,7 @@
 # On a very slow log, the dry run comes first
 
+Subject: Claims and rivals
+
 - **Decision:** For 5 s after a write has taken over 400 ms, or its own node has been that slow, a validator with time to spare begins each payment of several coins with a dry run.
 - **Status:** In use. [A death among such disks](../open-bugs/rivals-on-slow-disks.md) can still break the limit of 10 s.
 - **Key figure:** With syncs of 250 ms, the outside checker's rings took 2.8 s at the median, where they took 7.4.

@@ -1,5 +1,7 @@
 # An independent check of team leaders and the new payment path
 
+Subject: Testing
+
 - **Decision:** A model that wrote none of the code ran [the outside checker](independent-checks.md) on nine two-core nodes, read the changes that touch safety, and judged the tests that had changed.
 - **Status:** No answer was wrong and nothing was lost. Four runs refused for too long on a crowded machine, for a cause that is not proven.
 - **Key figure:** 22 runs, with 15.9 million requests and 1.8 million accepted payments. 18 kept every promise.

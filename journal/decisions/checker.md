@@ -1,5 +1,7 @@
 # Judging what clients saw
 
+Subject: Testing
+
 - **Decision:** The checker compares each answer with what was already known when its request was sent, and each run ends by trying to spend
   the coins.
 - **Status:** In use. It now also [counts how long a payment is refused](starvation.md#why-our-tests-missed-it).

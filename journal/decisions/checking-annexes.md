@@ -1,5 +1,7 @@
 # Checking annexes from outside
 
+Subject: Testing
+
 - **Decision:** A model that wrote none of the code ran [the outside checker](independent-checks.md) against [annexes](annexes.md), and reread the tests that changed after ea862ac3. All verdicts here are model-labelled.
 - **Status:** One pass, at bb62e925 and e707171a. It covers no later fix.
 - **Key figure:** 30 runs judged 18.8 million requests and 1.8 million accepted payments against [P1 to P15](checking-every-promise.md#the-promises). None had a wrong answer. **One restore lost acks, and no rebuild onto new nodes ended.**

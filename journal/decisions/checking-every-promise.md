@@ -1,5 +1,7 @@
 # Every promise, and what checks it
 
+Subject: Testing
+
 - **Decision:** The [outside checker](independent-checks.md), which shares no code with Tollgate, also judges the index, both kinds of upgrade, and holds.
 - **Status:** Three passes, the last at 27ec310b. None covered everything, and fixes have landed since. The list is of the documents at 40f91065.
 - **Key figure:** At 27ec310b, 72 of 82 schedules ran and 68 kept every promise. No verdict had a wrong answer.

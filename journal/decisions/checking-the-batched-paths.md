@@ -1,5 +1,7 @@
 # Checking the batched paths from outside
 
+Subject: Testing
+
 - **Decision:** The [outside checker](checker.md) and the full-size fault scenarios ran again after the rewrite for speed.
 - **Status:** Two passes, at 7362aa42 and d1ea05b0. Neither covered every schedule.
 - **Key figure:** At d1ea05b0, 40 of 44 schedules kept every promise, and none gave a wrong answer. The others refused or delayed for too long, through known bugs.

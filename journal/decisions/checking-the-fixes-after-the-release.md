@@ -1,5 +1,7 @@
 # The outside check of the fixes since 1.0.0
 
+Subject: Testing
+
 - **Decision:** Keep the fixes, although some schedules that 9b92fcfe passed now break a promise of availability.
 - **Status:** Two passes, at 6020e4cc and eb6eff7e. Two fixes of the wallet's `receive` came later. No single build had every check.
 - **Key figure:** 60 of the checker's 70 schedules kept every promise. No verdict had a wrong answer.

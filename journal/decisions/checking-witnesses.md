@@ -1,5 +1,7 @@
 # Checking witnesses and the restore from outside
 
+Subject: Testing
+
 - **Decision:** The [outside checker](checker.md), which shares no code with Tollgate, judges witnesses, rebuilds and restores by what clients saw.
 - **Status:** Two passes, at a33c0b8f and e2a1f42a.
 - **Key figure:** At e2a1f42a, 56 of 60 schedules kept every promise, and none gave a wrong answer. Four refused or delayed for too long.

@@ -1,5 +1,7 @@
 # Checkpoints, history, splits and snapshots
 
+Subject: Replication, splits and moves
+
 - **Decision:** A checkpoint walks the slots while the shard runs, and undoes concurrent changes in the copy. History rows carry a serial
   number. Followers pull snapshots.
 - **Status:** In use, except that a checkpoint now walks the parts of [a new coin table](coin-tags.md#the-table) and not slots,

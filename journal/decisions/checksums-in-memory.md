@@ -1,5 +1,7 @@
 # A payment has a checksum from before its signatures' check until it is archived
 
+Subject: Disks and memory
+
 - **Decision:** Three CRCs overlap: the payment's, the entry's and the spool's. Each is verified only once the next has been taken.
 - **Status:** It stands, since format 27.
 - **Key figure:** A test flips each bit of a signed payment in turn, in a validator and in a request, and the leader takes none. We have not measured the cost.

@@ -1,5 +1,7 @@
 # Where CI's time goes
 
+Subject: Testing
+
 - **Decision:** The lints run beside the build. Then all Rust tests come from one weighted queue of cargo-nextest, with the SDKs' tests beside it. Simulators get only the processor time that clusters leave, and clusters keep their files in memory.
 - **Status:** In use. It replaces [the first design](#the-first-design), in which the tests of real processes had the machine to themselves.
 - **Key figure:** A cluster test keeps 0.35 of a core busy, and a fault scenario about one. Run binary by binary, they left most of the machine idle.

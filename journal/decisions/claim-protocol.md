@@ -1,5 +1,7 @@
 # The claim protocol
 
+Subject: Claims and rivals
+
 - **Decision:** Two-phase commit in which the payment's home shard records the decision, and each claim names the attempts that rely on it.
 - **Status:** In use. [starvation.md](starvation.md) changed who gets a contested coin, and [ledger-time.md](ledger-time.md) added expiry.
 - **Key figure:** Two rounds of Raft before the answer, or one if every input is at home. OpenCBDC takes seven.

@@ -1,5 +1,7 @@
 # A coin in 24 bytes
 
+Subject: Disks and memory
+
 - **Decision:** A shard keeps a keyed 16-byte tag and the amount for each coin, in a sorted list of bucketed hash tables.
 - **Status:** In use since 2eac7ab. A look-up by coin ID alone now has to [read the parent payment](horizon.md#reading-a-payment-back).
 - **Key figure:** A whole node takes 40.5 bytes a coin on 70 million, and [39 to 46 on 100 million](costs.md#memory-on-100-million-coins). It took 95.

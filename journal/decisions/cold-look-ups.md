@@ -1,5 +1,7 @@
 # A lane does not wait for a cold row of history
 
+Subject: Disks and memory
+
 - **Decision:** A look-up reads its row only from the page cache. If the row is not there, the kernel fetches it, and the look-up is judged anew in a later turn.
 - **Status:** In use where the file system supports `RWF_NOWAIT`, as ext4 does and tmpfs does not. Not measured with a history larger than memory.
 - **Key figure:** It saves no CPU. It takes one read of the disk out of the lane's turn for each cold status or spent coin.

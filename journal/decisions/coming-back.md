@@ -1,5 +1,7 @@
 # What a node's return costs
 
+Subject: Replication, splits and moves
+
 - **Decision:** A starting node restores its shards on all its cores, and opens no stream until it has caught up. Followers keep the log for an absent member, as leaders do. Leaderships are not forced apart while a zone is away.
 - **Status:** In use. The gain has so far been measured only on one busy machine.
 - **Key figure:** A two-core node with 10 million coins restores them in 0.8 to 1.2 s, where it took 1.25 to 1.9 s, when its memory comes cheaply.

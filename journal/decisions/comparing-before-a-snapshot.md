@@ -1,5 +1,7 @@
 # A replica compares its payments before it gives up its state
 
+Subject: Replication, splits and moves
+
 - **Decision:** Unless the lineage places its last entry, a replica with payments in its spool sends its stream's hash to the member that would replace or delete it. That member answers from its spool or the archive.
 - **Status:** It stands, since format 27.
 - **Key figure:** An ordinary absentee catches up by a snapshot with no comparison at all. The script that overwrote the only copy now ends with it kept.

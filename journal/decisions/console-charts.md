@@ -1,5 +1,7 @@
 # The console's charts
 
+Subject: Operations
+
 - **Decision:** The node draws the charts as SVG with `plotters`, from samples that the page keeps and posts to it.
 - **Status:** In use.
 - **Key figure:** No new third-party crate, since `bench` already draws with `plotters`. It costs two more requests each time the page refreshes.

@@ -1,5 +1,7 @@
 # Starting from a secret and an empty volume
 
+Subject: Operations
+
 - **Decision:** a founder claims its first data in the archive before it copies it. The chart gives each member its own StatefulSet, which restarts only when its pod is deleted.
 - **Status:** built. [The manual](../../deploy/README.md#what-has-been-tested) says which parts have never run.
 - **Key figure:** six containers formed a cluster from read-only mounts. A node and a witness then lost their volumes, and were whole again within 16 s.

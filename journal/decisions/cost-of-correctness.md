@@ -1,5 +1,7 @@
 # What the fixes since f27bd9e cost
 
+Subject: Speed
+
 - **Decision:** We keep every fix, whatever it costs in speed, and record the cost here and in [each bug's entry](../retired/outcomes.md).
 - **Status:** Measured at 2639f35, with held answers at 47d97ed4, [with marks first](#with-marks-first) at 72a76822, and [before the release](#before-the-release) at e45748fe.
 - **Key figure:** At 50,000 a second on one machine, p99 has risen from 30 to 168 ms, and a payment takes 68% more CPU. That machine barely keeps up with 200,000 a second, and p99 there has risen from 74 to 684 ms.

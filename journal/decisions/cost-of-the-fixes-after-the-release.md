@@ -1,5 +1,7 @@
 # What the fixes since 1.0.0 cost the main job
 
+Subject: Speed
+
 - **Decision:** Keep them, and tune nothing.
 - **Status:** Last measured at b97bdc1b.
 - **Key figure:** A median of 93.6 µs of CPU for a payment, against 92.6 at 9b92fcfe.

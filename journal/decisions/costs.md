@@ -1,5 +1,7 @@
 # What keeping every payment costs
 
+Subject: Disks and memory
+
 - **Decision:** Releases are built with the profile `dist`. The log that a restart replays has one limit for the whole lane. A node returns the gaps in its memory once many coins have gone.
 - **Status:** The aim of no more CPU a payment than at e2d949f was missed here, and is [now just met on one machine](../retired/earlier-figures.md#one-machine). The aim of a restart within 5 s is met on one node alone, and in four trials of five under load. The memory was [traced later](a-full-node.md#memory): 40 bytes a coin is met on two cores, and on 32 [only in a short run](flat-memory.md#100-million-coins).
 - **Key figure:** `retail` takes 95.7 µs a payment, or 90.2 with `dist`, against 80.7 at e2d949f. A two-core node with 10 million coins is ready in 3.0 s.

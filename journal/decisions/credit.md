@@ -1,5 +1,7 @@
 # Credit from busy leaders
 
+Subject: Overload and slow machines
+
 - **Decision:** A leader says in its replies whether its lane is busy. If it is and its writes are late, each validator keeps only about 130 ms of that shard's work open, or 280 if few shards are so. The rest waits in lines, or in the fair queue if most shards are full.
 - **Status:** In use. It replaces [backpressure](backpressure.md) and the validator's fixed 600 ms of work. Under overload the admitted wait about 270 ms at the median and 800 ms at p99, in the simulator, so the aim of 300 ms is missed.
 - **Key figure:** In the simulator, three teams that were offered twice their capacity accepted 97% of it. Before, they fell to nothing at 120%, or at 90% once a leader was killed.

@@ -1,5 +1,7 @@
 # Crowded lanes set the tail, and waiting for rounds does not
 
+Subject: Speed
+
 - **Decision:** A node measures how much of the time its lanes spend in turns. While that is high it sends fewer packets and entries, and clients and senders avoid it. Clients send fewer packets too.
 - **Status:** In use. `lane_priority` has since [become the default](starved-survivors.md#the-priority).
 - **Key figure:** On 63 small machines, eight changes each took 2 to 12 ms off a p99 of about 140.

@@ -1,5 +1,7 @@
 # A cursor names the epoch that issued it
 
+Subject: The feed
+
 - **Decision:** The batch that begins an epoch says which cluster sent it, and the cursor keeps that as `issued_in`. Once a restore has ended an epoch that has `went-back`, every cursor issued in it is refused.
 - **Status:** It stands. It replaces [checking each place against the archive](../fixed-bugs/reader-keeps-what-a-backup-lacked.md).
 - **Key figure:** A reader that passed the old check counted 20,320 where the ledger had 321. The new check is one request to a store, where the old one also read a record for each shard.

@@ -1,5 +1,7 @@
 # Damaged logs and torn writes
 
+Subject: Disks and memory
+
 - **Decision:** Record the number of the last synced write outside the log, keep whatever recovery cuts off, and take no
   vouch after a cut that might have held a synced write.
 - **Status:** In use, since storage format 4. [doubts.md](doubts.md) replaces the lasting `torn/`, and adds the boot ID.

@@ -1,5 +1,7 @@
 # Waiting for a claim whose validator is dead
 
+Subject: Claims and rivals
+
 - **Decision:** An attempt that has met a slow log keeps its extra time only while its validator renews its claims, every 100 ms.
 - **Status:** In use. It closes the open items of [slow-contests.md](slow-contests.md) and [slow-rivals.md](slow-rivals.md) on claims that stay for 3 s.
 - **Key figure:** After a validator's power cut, the slowest rival or copy in the attack `dead-validator` took 3,048 ms. It now takes 1,334 ms.

@@ -1,5 +1,7 @@
 # The log and checkpoints on one disk
 
+Subject: Disks and memory
+
 - **Decision:** Large files are synced every 2 MiB and deleted gradually, and a busy log syncs at most every 2 to 5 ms.
 - **Status:** In use, except that large files [now pass the page cache](background-writes.md), that treating damage in the newest log file as a torn write [was a mistake](damaged-logs.md), and that the log now syncs once in each [round of packets](rounds.md), and [overwrites zeros](overwritten-log.md).
 - **Key figure:** Beside a large write, the longest sync of the log fell from 172 ms to under 8 ms.

@@ -1,5 +1,7 @@
 # Stalls of several seconds on one machine
 
+Subject: Disks and memory
+
 - **Decision:** A log that grows by large writes no longer stamps its blocks first. It syncs such a write in two parts.
 - **Status:** In use. [A later entry](new-blocks.md) finds the cause of the stalls, and adopts several of the designs that lost here.
 - **Key figure:** A payment writes 2.84 kB in a new cluster, where it wrote 3.62. In its slow spells the disk takes 370 to 450 MB/s, and 150,000 payments a second need 420.

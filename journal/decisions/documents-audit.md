@@ -1,5 +1,7 @@
 # Checking the documents against the code
 
+Subject: The code and its documents
+
 - **Decision:** A reader who wrote none of the documents checks them before a release, and each open bug is linked from [the promise that it breaks](../../docs/known-issues.md).
 - **Status:** Done once, from 0667ea43 on. It was a reading: no step of the runbook was run for it.
 - **Key figure:** 24 of the 36 bugs that were then open had no link from any page in `docs/`.

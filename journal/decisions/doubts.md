@@ -1,5 +1,7 @@
 # A node that knows better than its operator
 
+Subject: Recovery before witnesses
+
 - **Decision:** A node counts its doubts about its own disk, on that disk. A vouch covers only the replicas that have caught up since the
   last doubt. A write that is torn without a reboot is no doubt.
 - **Status:** In use, since storage format 11.

@@ -1,5 +1,7 @@
 # Limits that no route can escape
 
+Subject: Tokens and security
+
 - **Decision:** One meter counts the request and the response of every route against its client, before routing. Whatever a route
   can ask of the node names the client, and is shared by client. One function stands between the routes and a payment's record.
 - **Status:** In use. It extends [hostile-clients.md](hostile-clients.md). [many-tokens.md](many-tokens.md) replaces its rule for a crowded node, and counts windows and headers.

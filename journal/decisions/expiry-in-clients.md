@@ -1,5 +1,7 @@
 # Expiry in the clients
 
+Subject: SDKs and the wallet
+
 - **Decision:** A client signs a payment again only after `expired`. An import takes its expiries from a fixed series (a *ladder*
   of *rungs*) and uses the ledger as its only record. A sweep has one expiry, which its caller saves. A client counts from the
   earlier of its own clock and a node's.

@@ -1,5 +1,7 @@
 # Exports, and audits by watermark
 
+Subject: Restores and audits
+
 ## The problem
 
 A restore needs every unspent coin with its owner. Nodes hold only tags, so the coins must come from the archive, and reading all of it takes longer with every day. An hour at the peak is 770 GB of segments.

@@ -1,5 +1,7 @@
 # What really limits Fabric-X, and why it does not limit us
 
+Subject: Claims and rivals
+
 - **Decision:** Tollgate has no global order of payments. Only a coin's own shard orders the payments that name it.
 - **Status:** Stands.
 - **Key figure:** Fabric-X's serial stages had ceilings of about 100,000, 200,000 and 300,000 transactions a second.

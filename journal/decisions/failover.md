@@ -1,5 +1,7 @@
 # The slowest payment when a machine fails
 
+Subject: Replication, splits and moves
+
 - **Decision:** A claim that somebody waits for is resolved after 700 ms, rival candidates settle a split vote at once, and lost requests
   are resent sooner.
 - **Status:** In use. [A second look](#a-second-look-for-a-limit-of-15-s) shortened elections, resends and restarts.

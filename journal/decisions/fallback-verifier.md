@@ -1,5 +1,7 @@
 # Signatures without IFMA
 
+Subject: Speed
+
 - **Decision:** A processor without AVX-512 IFMA verifies signatures with `ed25519-zebra`.
 - **Status:** In use.
 - **Key figure:** Signatures cost 41 µs a payment in a loaded cluster, down from 50.

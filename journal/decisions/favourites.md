@@ -1,5 +1,7 @@
 # On a slow log, rivals meet in the leader's memory
 
+Subject: Claims and rivals
+
 - **Decision:** The most senior attempt that has asked for a coin is its favourite, and all others give way at once. Smaller changes shorten elections and claims on slow machines.
 - **Status:** In use.
 - **Key figure:** With syncs of 400 ms and a dead node, a contest passed 10 s in none of 200 simulated runs. It had in 10 of 32.

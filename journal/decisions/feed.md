@@ -1,5 +1,7 @@
 # The feed
 
+Subject: The feed
+
 - **Decision:** A node follows a cursor of one place for each shard, by polling spools and the archive. Each batch names the place that it leaves and those that replace it.
 - **Status:** Built. It has not been measured at 500,000 payments a second. A cut by serials is tested only in the model. Tokens now have [shares in groups](shares-of-the-feed.md), and [cursors name their epoch](cursors-name-their-epoch.md).
 - **Key figure:** At 20,000 payments a second, a payment reaches the reader 130 to 170 ms after its timestamp at p99.

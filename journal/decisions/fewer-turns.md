@@ -1,5 +1,7 @@
 # Fewer turns, and replication that does not wait
 
+Subject: Speed
+
 - **Decision:** Leaders make entries once a round. An entry, an acknowledgement or a sync gets a turn at once. Responses to clients have a budget of their
   own, and a round lasts at least 16 times its turn, up to 5 ms.
 - **Status:** In use since 12c87df, but a round now lasts [up to 8 ms](fixed-costs.md). That commit also ran lanes at real-time priority, which df3f824 took back.

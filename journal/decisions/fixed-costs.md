@@ -1,5 +1,7 @@
 # The fixed costs: threads, wake-ups and rounds
 
+Subject: Speed
+
 - **Decision:** Lanes share one thread, which also reads their sockets, and get more threads only as they need them. Rounds pay for their entries, and last up to 8 ms on a busy node.
 - **Status:** In use. **The aim of three cores and 20 ms at 5,000 a second is missed.**
 - **Key figure:** Six nodes at 5,000 a second take 4.3 to 4.5 cores with a p99 of 21 to 23 ms. With these changes switched off they take 5.7 cores and 27 ms.

@@ -1,5 +1,7 @@
 # Why a node's memory kept growing
 
+Subject: Disks and memory
+
 - **Decision:** The archive's idle threads end after 20 ms, and mimalloc is built without its offset for large blocks. Huge pages stay on.
 - **Status:** In use. A node that is sized for 32 cores meets 40 bytes a coin in a 30-second run, but not for good.
 - **Key figure:** In the fifteenth minute of a soak a node takes 197 to 219 MiB, where it took 435. Its live objects take 60 to 70 MiB.

@@ -1,5 +1,7 @@
 # One policy on overload: a first attempt
 
+Subject: Overload and slow machines
+
 - **Decision:** Count each cause of `overloaded` apart, and keep the present rules of admission for now. A simpler policy with no I/O
   was built on the branch `flow`, and protected other clients less well in a surge.
 - **Status:** The counters are in use. [retry-storms.md](retry-storms.md) later replaced the rules, and gave look-ups their own queue.

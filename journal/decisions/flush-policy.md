@@ -1,5 +1,7 @@
 # When to flush, and when to relay
 
+Subject: Packets and links
+
 - **Decision:** A link sends at once until its node has used a budget of packets, and then batches. A large cluster sends requests through a
   grid of relays.
 - **Status:** In use, with a budget of 3,000 packets a second, which replication and requests now spend in [common rounds](rounds.md).

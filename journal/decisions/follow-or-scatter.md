@@ -1,5 +1,7 @@
 # Follow or scatter
 
+Subject: Claims and rivals
+
 - **Decision:** Wallets place a payment in the slot of its first input, but scatter a payout of more than eight outputs, and one other transfer in sixteen.
 - **Status:** Stands.
 - **Key figure:** That accepts at least 8% more than always scattering, and the fullest shard stayed within 1.10 times the mean.

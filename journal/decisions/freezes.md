@@ -1,5 +1,7 @@
 # Freezing and seizing
 
+Subject: Assets, issuers and imports
+
 - **Decision:** every shard logs every order, and a payment's home judges its inputs' owners as it applies the Commit. What an order forbids holds at once, and what it allows waits until the archive has it. A node's shards share one copy of the set.
 - **Status:** stands.
 - **Key figure:** a million owners are frozen in 58 to 94 s, and then cost `retail` 1.1% more CPU. The set takes 42 MB of a node's memory, however many shards it has.

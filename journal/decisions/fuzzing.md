@@ -1,5 +1,7 @@
 # Fuzzing
 
+Subject: Testing
+
 - **Decision:** Four libFuzzer targets, one for each way by which bytes reach a node. Their logic is an ordinary library.
 - **Status:** In use. `scripts/fuzz` runs all four for ten minutes.
 - **Key figure:** Two bugs, both in storage. None in 62 million inputs to the other three targets.

@@ -1,5 +1,7 @@
 # SDKs for Go and TypeScript
 
+Subject: SDKs and the wallet
+
 - **Decision:** both submit through `POST /v1/batches` at one endpoint at a time, and use gRPC only for the feed.
 - **Status:** built. They cannot sign for policies.
 - **Key figure:** one process submits 96,000 to 108,000 payments a second in Go, and 82,000 to 90,000 in TypeScript.

@@ -1,5 +1,7 @@
 # Workloads for the hard cases
 
+Subject: Testing
+
 - **Decision:** A workload is one or more groups of clients. Each has its own mix, rate, threads, coins and tokens. A few keys say what a payment's first input is, which gives hot shards and chains.
 - **Status:** In use.
 - **Key figure:** On one machine, 1,000 small clients that poll and resend got 545 and 576 of their 2,000 payments a second accepted. Without polls they got all.

@@ -1,5 +1,7 @@
 # Six nodes on one machine: haste, and what limits capacity
 
+Subject: Speed
+
 - **Decision:** A node that has four or more cores, little to send and no lateness makes its rounds six times shorter, and gathers no signatures.
 - **Status:** In use. In the last measurement haste seems not to have begun, so the aim of 13 ms is missed. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
 - **Key figure:** At 5,000 a second, rounds that were four and eight times shorter gave a p99 of 13.6 and 9.7 ms, where deabbc1e had 19.8 to 26.4. They took twice the CPU.

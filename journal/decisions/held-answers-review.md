@@ -1,5 +1,7 @@
 # A review of held answers, and a cure for the stall after one restart
 
+Subject: Recovery before witnesses
+
 - **Decision:** The core of [the rule](held-answers.md) stands. It needs additions for two stores, moves, splits and old marks, which are below. One restart with a voter down
   can be cured: a leader that hears of a voter's new start needs a round over a new entry before it takes the shortcut again.
 - **Status:** Argued and modelled by an independent reviewer. The cure was tried and not kept, since it [adds a double spend](../fixed-bugs/restart-stall.md#why-every-cure-adds-a-double-spend).

@@ -1,5 +1,7 @@
 # A review of the tests that held answers changed
 
+Subject: Recovery before witnesses
+
 - **Decision:** A test that failed because of a real cost of [held answers](held-answers.md) is back, and is expected to fail under an open bug. A test that was itself wrong stays replaced.
 - **Status:** Done by an independent reviewer, from the diffs of ae8f1fff, c9d685b8 and cabe4ea8 to fc2d2d13. They ran the six changed attacks in their old form, on 24 seeds each.
 - **Key figure:** Four costs had no open bug, and now have one.

@@ -1,5 +1,7 @@
 # Holding answers until every voter or the archive knows
 
+Subject: Recovery before witnesses
+
 - **Decision:** Hold the answer, and not the commit. A leader answers once every voter has the entry, or once it has written its mark to the archive and
   then read everybody's. A new leader makes one such round before it answers at all.
 - **Status:** Built. [A review](held-answers-review.md) added the rules for two stores, moves, splits and old marks. The shortcut is [now taken only while the archive is out](../fixed-bugs/shortcut-forgotten.md), which changes the price below.

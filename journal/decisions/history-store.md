@@ -1,5 +1,7 @@
 # The history store
 
+Subject: Disks and memory
+
 - **Decision:** Accepted payments are stored in sorted runs of our own, merged 32 at a time.
 - **Status:** The runs are in use. They are now [grouped by expiry and dropped](horizon.md), and only small ones are merged.
 - **Key figure:** A row costs 1.4 µs and 74 bytes of writes, against 4.5 µs and 107 bytes with a tuned `fjall`.

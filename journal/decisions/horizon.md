@@ -1,5 +1,7 @@
 # The horizon
 
+Subject: Time and expiry
+
 - **Decision:** History is kept in runs grouped by expiry, and a checkpoint's horizon frees them. The directory relays the lowest expiry with which every shard has finished. Below the horizon, only sealed files answer.
 - **Status:** In use. [The architecture](../../docs/architecture.md#the-horizon) describes it. The number of groups has since been [fixed at 128](scattered-expiries.md).
 - **Key figure:** With one-minute expiries at 2,000 payments a second, a node's history stayed at 20 MB from the fifth minute to the sixteenth.

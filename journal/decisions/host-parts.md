@@ -1,5 +1,7 @@
 # The parts that a host's replicas share, and those of a lane
 
+Subject: The code and its documents
+
 - **Decision:** What the replicas of a host share is divided into parts with private fields, in `multiraft/src/io`. A lane's spools,
   clocks and quotas each own their state.
 - **Status:** In use. It changed no behaviour.

@@ -1,5 +1,7 @@
 # Clients that mean harm
 
+Subject: Tokens and security
+
 - **Decision:** The public port has threads of its own. Before any routing, a connection counts against a client's quotas, or else
   against a small allowance that all anonymous connections share. Rate limits go by cost and are on by default. Tokens have scopes.
 - **Status:** In use since 92d60dc. Other clients' p99 in `hostile-client` misses its aim under unread responses (215 ms against 100), and meets it under the other attacks. [every-route.md](every-route.md) traces that miss, and extends the limits to every route.

@@ -1,5 +1,7 @@
 # Hot coins, chains and overload
 
+Subject: Claims and rivals
+
 - **Decision:** A leader parks rivals and early children outside the log, a validator sends a chain's Commits in order, and a sweeping
   client adapts its window.
 - **Status:** In use. [bounded-turns.md](bounded-turns.md) and [starvation.md](starvation.md) cover hostile clients, which these runs

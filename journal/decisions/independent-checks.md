@@ -1,5 +1,7 @@
 # Independent checks of the second version
 
+Subject: Testing
+
 - **Decision:** Every large change is checked independently in three ways: a hostile reading, a client written from the documents alone, and a long simulator run on fresh seeds.
 - **Status:** Stands. Each of the three found faults that the other two missed.
 - **Key figure:** Hostile readings found three ways past the fix for twins in twenty minutes. The simulator's random mix found none of them.

@@ -1,5 +1,7 @@
 # The index
 
+Subject: The index and webhooks
+
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
 - **Status:** Built. It meets its aims for throughput and webhooks. Under 25,000 payments a second, a balance's p99 meets 5 ms among 500,000 owners, and just misses it among 10 million.
 - **Key figure:** Among 10 million owners, the default four SQLite files take 34,000 `retail` payments a second, and one PostgreSQL server 39,000.

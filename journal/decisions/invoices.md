@@ -1,5 +1,7 @@
 # An invoice is a reference
 
+Subject: SDKs and the wallet
+
 - **Decision:** A shop has one key. An invoice is a reference in a payment to it, and the shop hands out a payment request that names the ledger, address, amount and reference.
 - **Status:** Stands. It replaces the key for each invoice of [Being paid safely](being-paid.md).
 - **Key figure:** With only its key, the old guide's shop recovered 0 of 599,500. Now it recovers everything.

@@ -1,5 +1,7 @@
 # Replacing the issuer
 
+Subject: Assets, issuers and imports
+
 - **Decision:** A mint states its issuer, and its home compares that with the issuer in its own log. A rotation stops the old issuer on every shard, is archived with one time, and then starts the new one. Only the recovery owner signs it.
 - **Status:** In use.
 - **Key figure:** A rotation took 1.0 to 2.6 s, and up to 8.0 s with a fault of 3 s in its course.

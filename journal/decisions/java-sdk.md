@@ -1,5 +1,7 @@
 # The Java SDK
 
+Subject: SDKs and the wallet
+
 - **Decision:** It follows the Go SDK's rules, over JSON, with blocking calls and the JDK's HTTP client.
 - **Status:** Built. It passes the shared vectors, a merchant amid faults of the index, and transfers from a key in SoftHSM.
 - **Key figure:** Its rates are in [the page on SDKs](../../sdk/README.md#speed).

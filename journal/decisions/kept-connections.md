@@ -1,5 +1,7 @@
 # Calls keep their connections
 
+Subject: SDKs and the wallet
+
 - **Decision:** A node has one pool of connections for its calls to other nodes and its questions to witnesses. Both ends check the certificate again at each call.
 - **Status:** In use. Measured only on a crowded machine.
 - **Key figure:** Nine nodes and three witnesses spend 20 to 23 ms a second on handshakes, where they spent 79 to 94.

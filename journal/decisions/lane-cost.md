@@ -1,5 +1,7 @@
 # What a payment costs in a lane
 
+Subject: Speed
+
 - **Decision:** A leader takes a turn's requests together, after prefetching what they need, the places of new entries included.
   A heartbeat's reply waits for an acknowledgement that is about to follow.
 - **Status:** In use since 02ae895. We aimed to save a third of a lane's time, and missed that.

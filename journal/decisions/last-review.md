@@ -1,5 +1,7 @@
 # Reading all the fixes together
 
+Subject: Testing
+
 - **Decision:** Before the release, a reader who wrote none of the fixes reads them as one change, and above all the places where two of them meet.
 - **Status:** Done once, at 9f590ff3.
 - **Key figure:** Two bugs, each made of two rules that had been reviewed alone.

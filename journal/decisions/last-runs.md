@@ -1,5 +1,7 @@
 # The last runs of the simulator, the reproductions and the scenarios
 
+Subject: Testing
+
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
 - **Status:** Done in part. All 100,000 seeds were run, 21,000 of them on the last code. Most other runs are from before the last fixes.
 - **Key figure:** One seed gave [a wrong answer](../fixed-bugs/wrong-not-found-in-one-seed.md), which was traced later. The runs also found one delay of the feed and two false alarms of the simulator, which are all fixed.

@@ -1,5 +1,7 @@
 # A zone for the leaders
 
+Subject: Replication, splits and moves
+
 - **Decision:** The setting `leader_zone` has one zone lead every shard that it can. Elections ignore it, and the planner hands the shards back.
 - **Status:** In use from format 27, and off by default. **Its aim, a p99 within 200 ms at 500,000 a second with zones 25 ms apart, is missed.**
 - **Key figure:** On 63 machines it saved 17% of the bytes between zones, and no time: p50 was 201 ms with it and 198 without.

@@ -1,5 +1,7 @@
 # Leadership transfers that failed on a healthy cluster
 
+Subject: Replication, splits and moves
+
 - **Decision:** A candidate repeats its unanswered vote requests on each tick, and a leader repeats the message that tells its successor to campaign.
 - **Status:** In use.
 - **Key figure:** Without the repeats, the attack `transfer-to-newcomer` fails 9 of 20 seeds and `lost-transfer` 20 of 20. With them, none.

@@ -1,5 +1,7 @@
 # A node serves tokens under a lease from any one shard
 
+Subject: Tokens and security
+
 - **Decision:** Once a second, a node reads the revoked clients from one shard. It serves tokens for 5 s from when it asked. `revoke` waits 5 s after the last shard has logged it.
 - **Status:** In use.
 - **Key figure:** One confirmed read a second for each node, with a reply of 13 bytes.

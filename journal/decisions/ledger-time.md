@@ -1,5 +1,7 @@
 # Ledger time, expiry and timestamps
 
+Subject: Time and expiry
+
 - **Decision:** Each shard's log carries a time that follows the median of its voters' clocks, at no more than ten times real speed.
   Only the home says `expired`. One hybrid logical clock gives both timestamps and watermarks.
 - **Status:** In use since 1c58ff9.

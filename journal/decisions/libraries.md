@@ -1,5 +1,7 @@
 # Libraries
 
+Subject: The code and its documents
+
 - **Decision:** We use `raft`, `raft-engine` and existing Ed25519 libraries, and keep coins in a table of our own.
 - **Status:** Stands, except that we later replaced [`fjall`](history-store.md), [`ed25519-consensus`](fallback-verifier.md) and
   [our first table of coins](coin-tags.md).

@@ -1,5 +1,7 @@
 # A backlog should cost only its own length
 
+Subject: Overload and slow machines
+
 - **Decision:** Payments for a congested shard wait in a line at their validator, for up to 1.5 s. Clients take turns, and each one's earliest expiry goes first. Half of the Rust SDK's retries are its oldest calls.
 - **Status:** In use. A client's window can still hold a cluster with slow syncs far below its capacity.
 - **Key figure:** In a model, 15 s at nine tenths of the needed capacity cost 1.6 s where they cost 7.9. On real processes with slow disks, p99 fell from 6.5 to 3.6 s, and refusals from 144,000 to none.

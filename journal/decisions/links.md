@@ -1,5 +1,7 @@
 # Links between nodes
 
+Subject: Packets and links
+
 - **Decision:** Nodes use P-256 certificates, dial four peers at a time, probe relays from end to end, and accept both links when dials
   cross.
 - **Status:** In use, except that a certificate is now [bound to its node's ID](node-certificates.md).

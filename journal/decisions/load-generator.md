@@ -1,5 +1,7 @@
 # The load generator
 
+Subject: Testing
+
 - **Decision:** The generator signs cheaply: with nonces in steps for a local cluster, whose keys guard nothing, and from a table of multiples for any other. Beside a local
   cluster it also signs ahead, if the run fits in memory.
 - **Status:** In use.

@@ -1,5 +1,7 @@
 # Bytes in the log
 
+Subject: Disks and memory
+
 - **Decision:** Log entries use a packed encoding of our own.
 - **Status:** In use, though its lead over LZ4 is only 8%. The figures are from before a Commit [carried its
   signatures](spool.md#signatures).

@@ -1,5 +1,7 @@
 # Webhooks' settings are a log of immutable records
 
+Subject: The index and webhooks
+
 - **Decision:** Each change of a webhook is one immutable record in a log in every store. A webhook is a function of the set of its records, and a database caches them.
 - **Status:** Built. It replaces the two-way merge of a database with one sealed copy for each owner.
 - **Key figure:** An idle database costs each store three reads a second, and up to one more for each other store, whatever the number of owners. The copies cost a listing of all owners, and a merge of each one every hour.

@@ -1,5 +1,7 @@
 # Routes heal beside the election, and a handover must be short
 
+Subject: Replication, splits and moves
+
 - **Decision:** A node that misses a hub probes that team's followers. A busy team's leader is missed after 250 ms. A leader hands over by choice only to a follower that could soon serve.
 - **Status:** In use. The aims are met on one machine. On 63 machines a frozen zone meets its 2 s, but **the other aims are missed there.**
 - **Key figure:** Among 18 nodes at 90,000 a second, a frozen leader costs 0.42 to 0.53 s, where it cost 1.04 to 1.31.

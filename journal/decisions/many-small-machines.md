@@ -1,5 +1,7 @@
 # Many small machines: packets, hops and the slowest percent
 
+Subject: Speed
+
 - **Decision:** A node sends at most 3,000 packets a second, and uses the grid of relays as soon as direct links would need more.
 - **Status:** The budget and the grid are in use. [Rounds](rounds.md) have replaced the timers of lanes and syncs, and the choice of
   endpoints is now [made by the SDK](balancing-clients.md). The aim of a p99 within 100 ms at 500,000 a second is still

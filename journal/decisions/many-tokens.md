@@ -1,5 +1,7 @@
 # One bound on the memory of all clients
 
+Subject: Tokens and security
+
 - **Decision:** All that a connection makes a node keep is charged to it. When the sum passes 1 GiB, the client that holds the most loses its largest connection.
 - **Status:** In use. It replaces the rule of [every-route.md](every-route.md#what-a-second-reading-found) that shrank every quota to a sixteenth.
 - **Key figure:** 48 tokens held 350 to 1,140 MiB in each of six attacks, far below any quota. With the limit set to 32 MiB they hold 54 MiB, and so do 96 tokens.

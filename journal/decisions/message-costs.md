@@ -1,5 +1,7 @@
 # What a validator and its messages cost
 
+Subject: Speed
+
 - **Decision:** A lane sends each shard one message a turn, and brings a turn's calls and tasks into cache before it takes their replies. The allocator stays as it is.
 - **Status:** It stands. The aim of 10 µs less for each payment is missed: we estimate 1 to 2.
 - **Key figure:** A cache in front of the allocator halved the allocator's samples, and did not lower the total.

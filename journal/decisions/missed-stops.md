@@ -1,5 +1,7 @@
 # A message must not miss its stop
 
+Subject: Packets and links
+
 - **Decision:** The stops of a grid of teams lie 3.4 to 4 ms apart, on the same beat of 9 ms. A leader bundles its replies. The grid stays.
 - **Status:** In use. **The target's p99 of 100 ms is still missed,** and a team's shards still have their own fixed costs.
 - **Key figure:** On 63 machines, stops 3 ms apart had a median second of 60 / 118 ms, against 66 / 129 at 2.25 ms. That is one run, with the forms in turns.

@@ -1,5 +1,7 @@
 # Moves and repairs that do not weaken a shard
 
+Subject: Replication, splits and moves
+
 - **Decision:** A move swaps two replicas by joint consensus. A repair adds the successor before a silent voter goes. An operator can vouch for single shards.
 - **Status:** In use since b67f23b, 3ae6cc6 and 3298b37. A node that joins anew [no longer causes a drop](../fixed-bugs/dropped-before-successor.md), and the simulator excuses fewer runs.
 - **Key figure:** Random runs that lose a majority fell from 400 of 226,000 to 2 of 8,000.

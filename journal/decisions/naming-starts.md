@@ -1,5 +1,7 @@
 # Three more twin bugs, and the end of inheritance
 
+Subject: Recovery before witnesses
+
 - **Decision:** The log entry that makes a replica a member names the one start that may skip rejoining, in a split as in a move. A new shard inherits
   no generations. A vouch needs a majority to answer. A data directory is bound to its machine and path.
 - **Status:** In use since 10f0527.

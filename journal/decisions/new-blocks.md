@@ -1,5 +1,7 @@
 # Why the disk has slow spells, and needing fewer new blocks
 
+Subject: Disks and memory
+
 - **Decision:** A node takes few new blocks. Its log is sized by its state, checkpoints reuse files, and segments are compressed. Background writes reach the log's disk 64 KiB at a time.
 - **Status:** In use. A spell usually costs less, but **the main job [still misses 100 ms](#on-another-host).**
 - **Key figure:** The main job takes 120 MB of new blocks a second, where it took 390. Four runs that began in a forced spell had a p99 of 75 to 313 ms, and one of the earlier design had 504.

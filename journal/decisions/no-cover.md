@@ -1,5 +1,7 @@
 # A restore makes no money
 
+Subject: Restores and audits
+
 - **Decision:** `restore --cover` is gone. `restore owed` lists each owner's net loss by the dropped payments, and the issuer may repay it with ordinary mints. One timestamp guards the refunds in ledgers that already have a cover.
 - **Status:** In use. It replaces the cover of [the restore](restore.md).
 - **Key figure:** In our own trial, a cover saved 30 of 27,771 lost acks. It also let one coin of 250 pay two people.

@@ -1,5 +1,7 @@
 # Whose certificate is it?
 
+Subject: Tokens and security
+
 - **Decision:** The directory's record of each node's name binds a certificate to a node ID, and both ends of a link check it. The public
   API has a key of its own, which the peer port refuses.
 - **Status:** Stands. It narrows what a stolen or misplaced key can do. It does not make the cluster tolerate a node that lies.

@@ -1,5 +1,7 @@
 # Splitting the node into parts
 
+Subject: The code and its documents
+
 ## The problem
 
 `tollgate-node` had 9,047 lines. Its struct `Node` had 26 public fields and was passed whole in 121 places, so any function could

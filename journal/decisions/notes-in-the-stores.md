@@ -1,5 +1,7 @@
 # Notes in the stores keep a ledger to one history
 
+Subject: Restores and audits
+
 - **Decision:** `restore plan` and `witness abandon` write a note in the archive's stores and then read. `node rebuild` reads them. No store ever leaves an epoch's list.
 - **Status:** In use.
 - **Key figure:** Seven ways to spend a coin twice are closed, with no change to what nodes or witnesses send or store.

@@ -1,5 +1,7 @@
 # Offers: three hops in place of four
 
+Subject: Claims and rivals
+
 - **Decision:** A first attempt sends its Commit to the home along with its Claims, and the inputs' shards grant to the home directly. A short
   `CommitOffer` from the validator is the fallback.
 - **Status:** In use since ca15220.

@@ -1,5 +1,7 @@
 # Why `old-ledger` fails on a starved machine
 
+Subject: Testing
+
 - **Decision:** The scenario stays as strict as it was. Its message now says how many of the failed payments expired.
 - **Status:** It still fails if other work starves it.
 - **Key figure:** Three runs of six failed, two at once on six cores that builds also used.

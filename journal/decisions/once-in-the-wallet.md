@@ -1,5 +1,7 @@
 # Copies of a wallet do a thing once, by spending one coin
 
+Subject: SDKs and the wallet
+
 - **Decision:** A refund, a request's payment and an invoice's receipt each spend an *anchor*, a coin that all copies choose alike.
 - **Status:** The anchors stand. [The index has replaced the feed, the trail and the ranks,](wallet-asks-the-index.md) and [now counts refunds too](transfers-in-the-clients.md). Python no longer uses anchors.
 - **Key figure:** Two tills took one coin twice for 10 of 40 invoices before, and for none of 40 after.

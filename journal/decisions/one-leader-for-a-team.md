@@ -1,5 +1,7 @@
 # A team's shards follow the leader of its first
 
+Subject: Replication, splits and moves
+
 - **Decision:** From nine nodes of one lane each, one node of a team leads all its shards. The shards that have the same voters follow the leader of the first of them, the anchor. The planner only spreads anchors' leaders over the zones.
 - **Status:** In use, with [routing through the leaders](team-routing.md). On 63 machines it first [collapsed](#the-collapse), and now holds 500,000 a second. Its waits were chosen by reasoning from logs, and were not tuned.
 - **Key figure:** With syncs delayed by 200 ms, a leader had handed over all its twelve shards after 0.46 s, and no payment failed.

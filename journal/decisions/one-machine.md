@@ -1,5 +1,7 @@
 # Six nodes on one machine
 
+Subject: Speed
+
 - **Decision:** We use few lanes with large batches, and no special compiler or allocator settings.
 - **Status:** Stands, except that releases are now [built with whole-program optimisation](costs.md#cpu). The figures are from
   before every payment was archived. The aim of 500,000 a second on one machine is missed.

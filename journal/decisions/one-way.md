@@ -1,5 +1,7 @@
 # One way to commit: with witnesses
 
+Subject: Witnesses
+
 - **Decision:** No cluster forms or runs without witnesses. Everything that tried to make two voters of three safe against old disks is deleted.
 - **Status:** Built. The last commit that has both ways is 064f1c65.
 - **Key figure:** The three deletions remove 11,083 lines and add 973. `multiraft/src` goes from 12,013 lines to 8,075, and the 14 wrong answers that needed a cluster without witnesses can no longer be reached.

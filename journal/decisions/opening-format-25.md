@@ -1,5 +1,7 @@
 # Data of format 25 is opened as format 26
 
+Subject: Upgrades
+
 - **Decision:** A process that finds format 25 on its disk marks the disk with 26, and works in 26. It does not talk to 1.0.0.
 - **Status:** In use, since format 27.
 - **Key figure:** Some twenty branches on the format went, and a cluster of 1.0.0 needs one full stop.

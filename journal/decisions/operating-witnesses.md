@@ -1,5 +1,7 @@
 # Forming, watching and changing witnesses
 
+Subject: Witnesses
+
 A group's log says which witnesses it uses, so safety never depends on the directory. But somebody must choose them, tell nodes where they are, and say when one may be switched off.
 
 ## Which trio a shard gets

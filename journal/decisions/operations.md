@@ -1,5 +1,7 @@
 # The console, and following our own deployment guide
 
+Subject: Operations
+
 - **Decision:** The console's figures travel in the reports that lanes already send to the directory. Each client shuffles its list of
   endpoints.
 - **Status:** In use. Each node now also [reports its own alarms](twins.md#vouching-and-status).

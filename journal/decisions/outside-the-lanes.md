@@ -1,5 +1,7 @@
 # CPU outside the lanes
 
+Subject: Speed
+
 - **Decision:** A node's signature threads share one gap between small batches. Without IFMA a batch has 24 to 47 signatures. A node has one network thread for eight cores.
   The `release` profile stays as it is.
 - **Status:** In use since 2282f53, fa39b1a and 8dd91e9.

@@ -1,5 +1,7 @@
 # Marks overlap under one number
 
+Subject: Witnesses
+
 - **Decision:** A leader whose entries wait for the mark before theirs leaves its marks open, and extends them under the same number without waiting for answers.
 - **Status:** In use from format 27.
 - **Key figure:** In a script with an entry in each step and witnesses two steps away, every entry commits as quickly as a lone one. With closed marks some take longer. It has not been timed with delays between zones.

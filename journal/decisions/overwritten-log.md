@@ -1,5 +1,7 @@
 # A log that overwrites
 
+Subject: Disks and memory
+
 - **Decision:** A write that passes the zeros ahead of the log's end adds more, for about 64 writes and at most 2 MiB. They share its sync. Old files are not reused.
 - **Status:** In use since 7d47fb2.
 - **Key figure:** With writes of 32 kB on ext4, 7 syncs in 100 commit the file system's journal, where every one did.

@@ -1,5 +1,7 @@
 # Placement and balancing
 
+Subject: Replication, splits and moves
+
 - **Decision:** The planner gives whole shards to teams of one node from each zone, and weighs a shard by its range and its median load.
 - **Status:** In use, except that vouches [no longer pass through the directory](twins.md#vouching-and-status).
 - **Key figure:** After growing from 64 to 256 nodes in a model, the busiest node had 1.02 times the mean load, and no node had over two

@@ -1,5 +1,7 @@
 # Owners that are policies
 
+Subject: Assets, issuers and imports
+
 - **Decision:** An owner is a key or a policy's hash. Proofs follow an unchanged body, and begin with two *terms*, a time and an issuer. Decoding checks that the terms follow from the proofs, and the home checks that they hold.
 - **Status:** In use.
 - **Key figure:** Two signatures of three cost 9 µs to check, against 4 µs for a bare key. Bare payments cost what they did.

@@ -1,5 +1,7 @@
 # Polls, resends and forgeries
 
+Subject: Overload and slow machines
+
 - **Decision:** Look-ups have a third of each batch and payments the rest. Any replica says "accepted", and a copy joins its payment. A forger's signatures are checked apart and charged what they cost.
 - **Status:** In use.
 - **Key figure:** 2,000 payments that were each sent four times made 8,000 requests to the shards' leaders, and now make under 4,000.

@@ -1,5 +1,7 @@
 # What the public API costs
 
+Subject: Speed
+
 - **Decision:** Requests travel in batches of parallel arrays, and a busy stream pauses for 1 ms between writes so that its responses form
   batches too.
 - **Status:** The batches are in use. [Rounds](rounds.md) have replaced the pause, and [hostile-clients.md](hostile-clients.md)

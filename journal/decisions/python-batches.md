@@ -1,5 +1,7 @@
 # Batching Python's submissions
 
+Subject: SDKs and the wallet
+
 - **Decision:** `submit` goes alone while fewer than four calls are under way. Otherwise it joins a batch, which leaves when one of them ends, or after 20 ms.
   Once payments share batches, none goes alone, and two calls are the limit.
 - **Status:** In use.

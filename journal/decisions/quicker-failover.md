@@ -1,5 +1,7 @@
 # A steady leader is missed sooner, and a slightly slow one stays longer
 
+Subject: Replication, splits and moves
+
 - **Decision:** A follower stands after 450 ms if its leader has been steady. A call that is sent to a new leader may be repeated early, like a first one. A small difference in slowness must last for seconds before a handover.
 - **Status:** In use. [Later changes](stalls-at-the-peak.md) met the aim of 1 s for a silent machine, and replaced the single early repeat.
 - **Key figure:** With a zone of 18 processes stopped, the slowest payment takes 1.35 to 1.47 s, where it took 1.8 s.

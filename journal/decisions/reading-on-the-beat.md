@@ -1,5 +1,7 @@
 # Reading clients once a beat
 
+Subject: Packets and links
+
 - **Decision:** A follower on the beat reads its clients' streams and checks their signatures in one batch, just before it writes to its leader.
 - **Status:** In use.
 - **Key figure:** On nine local nodes at 50,000 a second, the API's threads woke 2,300 times a second where they had woken 7,100 times, and the signature threads 1,300 against 3,500.

@@ -1,5 +1,7 @@
 # Reading one payment back
 
+Subject: The archive
+
 - **Decision:** `/record` asks a replica on its own node if there is one, remembers listings, reads one small row group, and decodes one row. Reads that come together share a thread.
 - **Status:** In use. The aim of 200 µs is met only with 384 requests at once, and segments that are not compressed.
 - **Key figure:** A record took 1,201 µs of the servers' CPU, and takes 160 to 173. With 24 at once it took 1,310, and takes 229 to 262. From compressed segments it takes 205 and 282.

@@ -1,5 +1,7 @@
 # A survivor answers for its lost partners
 
+Subject: Restores and audits
+
 - **Decision:** After `tollgate node rebuild`, a survivor gives itself the votes and acknowledgements of the lost voters, and removes them by ordinary entries. The witnesses decide whether it may.
 - **Status:** In use.
 - **Key figure:** Three nodes lose two disks under 20,000 payments a second. Every group has a leader again in 10 s, of which 6 s go to making sure that the nodes are silent, and none of 1.1 million acks is lost.

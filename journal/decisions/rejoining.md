@@ -1,5 +1,7 @@
 # Rejoining, and the holes in it
 
+Subject: Recovery before witnesses
+
 - **Decision:** After every start, a replica asks every other voter what it may have forgotten before it takes part in Raft.
 - **Status:** In use. It was not enough against [a hung node that wakes](twins.md), or [a damaged log that is vouched for](damaged-logs.md).
 - **Key figure:** Waiting for only a majority of the voters fails at seed 9 of [the simulator](simulator.md#can-it-fail).

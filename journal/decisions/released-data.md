@@ -1,5 +1,7 @@
 # Testing that a release's data opens
 
+Subject: Upgrades
+
 What users stored with 657d967a must open in every later build. Golden bytes of single types cannot show that, since nobody can be sure of having listed
 every type.
 

@@ -1,5 +1,7 @@
 # Reorganising the code without changing what it does
 
+Subject: The code and its documents
+
 - **Decision:** Crates were regrouped and names changed mechanically, and we checked that behaviour and speed stayed the same.
 - **Status:** Done. The moves and renames are ea0b2e0 to 4451aa9, and the refactoring measured here ends at 30752a7.
 - **Key figure:** `retail` takes 95.0 µs of CPU a payment before and 93.3 after, which is within the spread of the runs.

@@ -1,5 +1,7 @@
 # Replacing the certificate authority
 
+Subject: Tokens and security
+
 - **Decision:** Four commands rewrite the folders, and the operator copies the files. Each command first asks every process which authorities it uses.
 - **Status:** In force.
 - **Key figure:** No payment failed in `new_authority`, where a node and a witness are down and the command is killed.

@@ -1,5 +1,7 @@
 # Saying when a restart is safe
 
+Subject: Operations
+
 - **Decision:** One check, `tollgate status --restartable` or `GET /v1/restartable`, which is answered by asking every node afresh.
 - **Status:** In use.
 - **Key figure:** Going by the lack of an alarm once stalled the directory and 12 shards for 85 s, with every node running.

@@ -1,5 +1,7 @@
 # The restore: one way back from a disaster
 
+Subject: Restores and audits
+
 ## The problem
 
 Tried as a new operator would, the old restore (`vouch --accept-loss`, then a replay of the archive in place) lost 117 of 987 acks without naming them, and left 1,800 more than had been minted.

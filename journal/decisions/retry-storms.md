@@ -1,5 +1,7 @@
 # A node that recovers from retries by itself
 
+Subject: Overload and slow machines
+
 - **Decision:** A node is patient with a queue until it is plainly too old, and only then keeps it short. A stream that is being refused is
   read at most eight times as fast as it is served. Look-ups have their own queue, and are never shed.
 - **Status:** In use. It replaces the rules on refusing in [admission.md](admission.md), and completes [flow.md](flow.md). The ratio of eight now paces refusals, and [no longer reading](../open-bugs/stale-copies-pile-up.md).

@@ -1,5 +1,7 @@
 # A map that remembers a term from before a restore
 
+Subject: Replication, splits and moves
+
 - **Decision:** A validator believes a serving leader over its own map when both are of one term. A leader that a probe
   moves to a later term campaigns at once.
 - **Status:** It stands.

@@ -1,5 +1,7 @@
 # A second reading of the changed tests, and of two safety rules
 
+Subject: Testing
+
 A reader who wrote none of the changes (a model) compared 9b92fcfe with 9506ce4b. Nothing was run, so each hole below is argued and not shown.
 
 ## Tests

@@ -1,5 +1,7 @@
 # An independent review of the fault tests that were removed or changed
 
+Subject: Testing
+
 - **Decision:** The successors stand, with the strictness that was restored below. Some are weaker, and are listed as such.
 - **Status:** The first sections cover 064f1c65 to 6d530b7a. The later ones cover the changes since, and `crates/server/storage`.
 - **Key figure:** Of 528 names of tests that are gone, 25 were the storage's and 9 were in neither table. Every named successor exists.

@@ -1,5 +1,7 @@
 # A revocation is an entry in every shard's log
 
+Subject: Tokens and security
+
 ## The problem
 
 A node that had missed a revocation [took payments with the token](../fixed-bugs/revoked-token-pays.md). Payments must outlast the directory, and no start may wait for

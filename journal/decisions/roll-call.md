@@ -1,5 +1,7 @@
 # Explaining an incident without the directory
 
+Subject: Operations
+
 - **Decision:** any node can call every node and witness, and report who is silent and what the others wait for. The scope `view` may ask for that.
 - **Status:** built. A viewer learns nothing from a node that cannot judge tokens.
 - **Key figure:** with the directory's leader and two witnesses dead, one endpoint names all three.

@@ -1,5 +1,7 @@
 # Raising the format while payments flow
 
+Subject: Upgrades
+
 - **Decision:** the directory first requires a format, and puts it in use only once every process has noted that on its disk. A test program that declares one more format stands in for the next release.
 - **Status:** built. No conversion between two real formats exists yet.
 - **Key figure:** through six restarts of a zone, a kill and a raise, at 10,000 payments a second, the slowest payment took 91 to 113 ms.

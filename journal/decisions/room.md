@@ -1,5 +1,7 @@
 # Room, and moves that stall
 
+Subject: Replication, splits and moves
+
 - **Decision:** The planner judges room by what the nodes' guards measure, and counts a replica before it comes. A move without progress is undone. In an outage the planner starts nothing that can wait.
 - **Status:** In use. Disks are reported from format 27 on.
 - **Key figure:** A node at 90% of its memory had replicas that counted as 50 to 57%, so it refused a fifth of the purchases and shed nothing.

@@ -1,5 +1,7 @@
 # One turn of a lane for each round of packets
 
+Subject: Packets and links
+
 - **Decision:** The budget of packets is a node's only pacing rule. A lane takes one turn for each round and one after each sync, and writes its
   packets itself.
 - **Status:** In use, but replication [no longer waits for the round](fewer-turns.md), and responses have their own budget.

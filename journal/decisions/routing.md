@@ -1,5 +1,7 @@
 # Routing requests to their homes
 
+Subject: Packets and links
+
 - **Decision:** A busy client sends each request to a follower in its home's team, or in that team's row or column. Where all nodes lead, each is a team by itself. Distance is one factor in the cost by which it already balances.
 - **Status:** In use, in the Rust SDK. On separate machines it has run, but not in turns with an unrouted client.
 - **Key figure:** On six nodes at 200,000 a second, the median falls from 35 to 31 ms. The servers' CPU does not change, and in overload they accept 3 to 6% less.

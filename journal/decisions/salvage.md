@@ -1,5 +1,7 @@
 # Salvage and the follower
 
+Subject: Restores and audits
+
 - **Decision:** Surviving disks and followers store *tails* beside the streams, and the plan joins them by range and serial. A disk gives what the retired witnesses' highest marks cover.
 - **Status:** In use.
 - **Key figure:** With every node killed under load and during splits, the archive alone lost the last 9.2 s of acks, a follower 0.06 s, and two zones' disks none.

@@ -1,5 +1,7 @@
 # Looking elsewhere for three mistakes of the backups
 
+Subject: Restores and audits
+
 - **Decision:** Where a clock meets ledger time, an error meets absence, or code meets a later epoch, we went through each use by hand, and keep a test of a ledger's whole life.
 - **Status:** Stands.
 - **Key figure:** One wrong result among about 45 readings of the wall clock in `crates/`.

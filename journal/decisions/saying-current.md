@@ -1,5 +1,7 @@
 # When a replica may say that it is current
 
+Subject: Recovery before witnesses
+
 - **Decision:** A replica that has caught up asks the voters once more. It logs `this replica is current`, and clears its doubts, only when a majority has answered, within one tick and under one settled membership.
 - **Status:** In use.
 - **Key figure:** With the old behaviour planted, the attack `twin-while-rejoining` fails in 48 seeds of 100, and seed 21267350 fails as before. With the rule, none does.

@@ -1,5 +1,7 @@
 # Scattered expiries
 
+Subject: Time and expiry
+
 - **Decision:** History has 128 groups, which spans of 64 s take in turn. A fast clock admits expiries one hour further at most. A step of the
   horizon is divided by eight bytes of ID.
 - **Status:** In use since b47de3d. [history-store.md](history-store.md#in-detail-the-history-on-disk) describes it.

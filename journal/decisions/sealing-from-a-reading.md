@@ -1,5 +1,7 @@
 # A new leader seals from what it read as a candidate
 
+Subject: Witnesses
+
 - **Decision:** A candidate reads its witnesses while it collects votes. If a quorum has one number, and those marks count, its first mark is its first seal.
 - **Status:** It stands.
 - **Key figure:** Two round trips to the witnesses before a leader sends entries, where there were four.

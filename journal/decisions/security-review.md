@@ -1,5 +1,7 @@
 # Attacking the security fixes
 
+Subject: Tokens and security
+
 - **Decision:** An independent reviewer, who wrote none of the fixes, ran the first reproductions again, and then variants that the fixes' tests lack.
 - **Status:** Done at a5fe1c8a, with real processes on one machine, which had over ten times more work than cores. So it says nothing about latency.
 - **Key figure:** Three new bugs, all about tokens. Two are fixed, and one partly.

@@ -1,5 +1,7 @@
 # The follower and the index have shares of the feed
 
+Subject: The feed
+
 - **Decision:** A node divides its feed's rate and calls among four groups of tokens: followers, indexes, other unlimited tokens, and the rest. A credential's name and rate limit decide its group.
 - **Status:** It stands. It replaces the equal parts for all tokens of [the feed](feed.md).
 - **Key figure:** Forty ordinary readers put a follower 44 s behind. It now has at least a quarter of `feed_rate`, with any number of them.

@@ -1,5 +1,7 @@
 # The simulator
 
+Subject: Testing
+
 - **Decision:** One thread runs the real code of a whole cluster on simulated time, networks and disks, and checks each answer against the
   true state.
 - **Status:** In use. Its own assumptions hid two double spends: see [twins.md](twins.md) and [damaged-logs.md](damaged-logs.md).

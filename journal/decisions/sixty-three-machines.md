@@ -1,5 +1,7 @@
 # Witnesses, routing and batches on 63 small machines
 
+Subject: Speed
+
 - **Decision:** `lane_priority` is on by default. The next work is on the collapse at a million a second, and on larger clusters.
 - **Status:** The target is **met in one run.** Twelve clusters were borrowed, for about 570 core-hours in all.
 - **Key figure:** 500,000 a second for ten minutes with two real stores, a p50 of 40 ms and a p99 of 92. No answer was wrong.

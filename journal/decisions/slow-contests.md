@@ -1,5 +1,7 @@
 # A contested coin on a slow log
 
+Subject: Claims and rivals
+
 - **Decision:** A dry run reports a slow log, and the attempt is then given time to finish. Copies of one payment do not queue behind each other.
 - **Status:** In use since 9e801e7, and narrowed to slow logs just after. [slow-rivals.md](slow-rivals.md) ties the extra time to one ticket, and makes juniors wait in their dry runs after all. [dead-validators.md](dead-validators.md) makes the extra time depend on renewals.
 - **Key figure:** With syncs of 500 ms, some owner waited for over 10 s in 20 of 20 seeds of the attack `slow-contest`. Now none does in 2,000, and the slowest takes under 6 s.

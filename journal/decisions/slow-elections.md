@@ -1,5 +1,7 @@
 # Elections on slow disks
 
+Subject: Replication, splits and moves
+
 - **Decision:** A candidate's timer starts only when its own sync is done, and doubles each time that it runs out, up to four election timeouts. A follower that is slower than 150 ms is not asked to take over.
 - **Status:** In use. [Rivals can still wait for longer than 10 s](#what-is-left) on such disks. [withdrawn-claims.md](withdrawn-claims.md) finds why, and fixes most of it. The rule on slow followers [had a fault](../fixed-bugs/before-f27bd9e.md#a-slow-leader-that-never-handed-over).
 - **Key figure:** With syncs of 400 ms on every node and one node dead, most shards had no leader for 8 to 14 s, about until the fault ended. An election there now usually takes about 3 s.

@@ -1,5 +1,7 @@
 # Rivals that were slow in a healthy cluster
 
+Subject: Claims and rivals
+
 - **Decision:** A payment that must give way does so at once, and then waits in its dry run. A slow log's extra time belongs to one ticket, and not to the coin.
 - **Status:** In use. [dead-validators.md](dead-validators.md) closes what was still open.
 - **Key figure:** In the simulator the median contest fell from 455 ms to 183 ms. Amid handovers and brief stalls, the slowest answer fell from a `retry` after 3 s to a decision after 1.2 s.

@@ -1,5 +1,7 @@
 # One measure of slowness, taken by the node itself
 
+Subject: Overload and slow machines
+
 - **Decision:** Each node measures how late it runs and how long it syncs. Clients, senders and leaders all use that one figure, and a slow leader hands over without the directory.
 - **Status:** In use. The thresholds were chosen on one shared machine, and the figure has faded slowly since 930f6b6.
 - **Key figure:** A node whose syncs take 100 to 500 ms stops leading within 1.4 s. With 200 ms or more it used to go on leading.

@@ -1,5 +1,7 @@
 # Small clients: shares, prices and fewer packets
 
+Subject: Overload and slow machines
+
 - **Decision:** A small client keeps to one link, and moves its traffic by small steps to where nodes state the least delay. A node that has a queue pauses between its writes, and asks clients to do the same.
 - **Status:** In use.
 - **Key figure:** On 63 machines, the 13 followers that lost over half a core to their hosts took 5% of `gateways`, and eleven of them under 500 payments a second each. **The p99 of 100 ms is still missed.**

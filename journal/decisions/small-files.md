@@ -1,5 +1,7 @@
 # Small files and power cuts
 
+Subject: Disks and memory
+
 - **Decision:** One crate, `tollgate-durable`, writes small files: under another name, then a sync, a rename, and a sync of the folder.
 - **Status:** In use since 82a4c34.
 - **Key figure:** Of the nine places that we examined, two took all four steps.

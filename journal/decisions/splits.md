@@ -1,5 +1,7 @@
 # A split that waits only for the local disk
 
+Subject: Replication, splits and moves
+
 - **Decision:** A new shard's replica always starts uninitialized, and the split fills it. The split stays open in the source shard's log until the new shard has committed an
   entry, and a checkpoint names it, so that a follower applies it before it installs a snapshot.
 - **Status:** In use. It supersedes [overdue-children.md](../retired/overdue-children.md).

@@ -1,5 +1,7 @@
 # Holding payments until they are archived
 
+Subject: The archive
+
 - **Decision:** Each replica appends accepted payments to a spool of pages whose ends the log decides. A page is written at most once, and checkpoints only name it. The leader uploads, and a log entry trims.
 - **Status:** In use. [archive-evidence.md](archive-evidence.md) has since changed how a segment's end is chosen, and what a trim waits for. [costs.md](costs.md) has the CPU cost against the first version.
 - **Key figure:** In a 50 s outage a node's spools grew to 195 MB, of which 17 MB were in memory, and it wrote 178 MB for them. With the archive up it wrote 23 MB.

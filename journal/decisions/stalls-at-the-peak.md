@@ -1,5 +1,7 @@
 # Two stalls of eight seconds had one cause
 
+Subject: Overload and slow machines
+
 - **Decision:** A congested shard may have 600 ms of work open, where it had 200. Lost calls are repeated sooner, parked ones included. The quicker of two candidates wins, and a leader judges itself by its present slowness.
 - **Status:** In use. A team whose three machines are all starved still builds a backlog.
 - **Key figure:** On 63 machines at 500,000 a second, a silent zone costs 1.9 s where it cost 8.2, and a node 0.8 s where it cost 1.6. Each is one run, and [later ones were far worse](sixty-three-machines.md#a-silent-zone-again).

@@ -1,5 +1,7 @@
 # Writing the log once
 
+Subject: Disks and memory
+
 - **Decision:** Our own log replaces raft-engine. Each write is made and synced once, over stamped sectors, in files that are used again.
 - **Status:** In use.
 - **Key figure:** At 150,000 payments a second, the disk gets about 540 MB/s where it got 850, and a payment takes 5 µs less CPU.

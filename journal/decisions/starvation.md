@@ -1,5 +1,7 @@
 # Keeping doomed payments from starving a valid one
 
+Subject: Claims and rivals
+
 - **Decision:** A coin that two payments want goes only to one that has just passed a dry run of all its writes, oldest first.
 - **Status:** In use since 2ed1549. It was not enough on a slow log: see [slow-contests.md](slow-contests.md).
 - **Key figure:** Behind 300 rivals that could never win, a valid spend was still undecided after 37 s. It now takes under a second.

@@ -1,5 +1,7 @@
 # A retry that was refused for a minute
 
+Subject: The archive
+
 - **Decision:** A client may have 2,048 queries of the archive waiting at a lane, for up to 1.5 s. Beyond 1,024, a growing share is refused at random.
 - **Status:** In use since 915196f.
 - **Key figure:** A retry got through 13% of the time, and one query was refused for a whole minute. Now 78% get through, and no ID was asked for more than 11 times.

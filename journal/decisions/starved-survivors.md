@@ -1,5 +1,7 @@
 # One starved survivor, and a backlog that doubled everybody's packets
 
+Subject: Overload and slow machines
+
 - **Decision:** A client gathers its batches however long its backlog. A starved node on a grid leads, validates and relays nothing. A slow node that wins an election hands over before it serves. Lanes go first by default.
 - **Status:** In use. A zone that falls silent beside slow machines still costs 3.7 s.
 - **Key figure:** At 500,000 a second on 63 machines, a silent zone costs 1.5 to 1.8 s. It had cost from 2 to 67 s, on other hosts.

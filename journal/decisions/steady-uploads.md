@@ -1,5 +1,7 @@
 # Spreading uploads over time
 
+Subject: The archive
+
 - **Decision:** A node begins large uploads at no more than twice their recent rate.
 - **Status:** Replaced by [phases and direct writes](background-writes.md).
 - **Key figure:** At 150,000 payments a second, p99 fell from 132–137 ms to 77–90.

@@ -1,5 +1,7 @@
 # Our use of object stores, against their limits
 
+Subject: The archive
+
 - **Decision:** Pace all of a process's requests once a store answers 503 or 429. Test at `init` what a store can get wrong, and refuse bad settings with their cause.
 - **Status:** In use.
 - **Key figure:** On simulated time, 50 tasks make 25,000 requests in 10 s, and under 120 while those are refused.

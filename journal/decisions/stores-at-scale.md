@@ -1,5 +1,7 @@
 # The archive of a large cluster
 
+Subject: The archive
+
 - **Decision:** Nodes ask the stores for little beyond their uploads. The exporter's workers scrub, and share the reading of a restore or an audit.
 - **Status:** In use. The restore and the audit have run on one machine only, with up to 40 million coins.
 - **Key figure:** With 36 nodes on one MinIO, the first 40 s took 20,400 requests, and wrote 6,800 of the first seals' files. Before, they took 35,000, and wrote 2,600.

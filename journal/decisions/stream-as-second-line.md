@@ -1,5 +1,7 @@
 # After its witnesses restart, a shard compares itself with the streams
 
+Subject: Witnesses
+
 - **Decision:** While most of the starts that a roster names have ended, a shard's leader refuses requests and logs no new roster, until every store has shown that it has nothing which the leader has forgotten.
 - **Status:** In use.
 - **Key figure:** After a power cut, each shard makes about four requests for each stream in each store. No payment waits for it otherwise.

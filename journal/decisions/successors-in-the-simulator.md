@@ -1,5 +1,7 @@
 # What succeeds the removed tests of the simulator and the core
 
+Subject: Testing
+
 - **Decision:** The faults of the tests of rounds, vouches and accepted losses run on the one harness with witnesses, mostly as a table.
 - **Status:** It stands. [The review](review-of-successors.md) has the verdicts.
 - **Key figure:** 385 tests are gone. Their faults, in 4,000 combinations and some 50 scripts, give no wrong answer inside the fault model.

@@ -1,5 +1,7 @@
 # The faults of the removed tests of real processes stay as tests
 
+Subject: Testing
+
 - **Decision:** Each fault that a test made without witnesses is made again with them, or through a restore. The test asserts the promise, and not the mechanism.
 - **Status:** In use. [The review](review-of-successors.md) has the verdicts.
 - **Key figure:** 122 tests of 064f1c65 are gone or have moved. 9 of them have no successor here, and the table says why.

@@ -1,5 +1,7 @@
 # The syncs between a leader's death and a claim's end
 
+Subject: Disks and memory
+
 - **Decision:** A candidate and its voters sync at the same time, a slow witness gathers marks before it syncs, and no ticket joins a claim on a slow log.
 - **Status:** It stands.
 - **Key figure:** With syncs of 400 ms on every machine, the longest claim after a death lasts 8.1 s, where it was 13.8.

@@ -1,5 +1,7 @@
 # Requests go through teams' leaders, on one beat
 
+Subject: Packets and links
+
 - **Decision:** A busy team sends requests through hubs, which probe only their own links and refuse what they cannot pass on. Its leader decides when it is busy. Busy teams keep one beat, and from 17 on they form a grid.
 - **Status:** In use. **The aims for latency and CPU are missed,** and clients do not yet leave a full follower well enough.
 - **Key figure:** On 63 machines at 400,000 a second, a grid on a beat of 9 ms had a p50 of 68 and a p99 of 163 ms, against 69 and 198 for direct links at 7 ms. That is one run, with the forms in turns.

@@ -1,5 +1,7 @@
 # Tests that changed when witnesses came
 
+Subject: Testing
+
 - **Decision:** The changes stand, but for those under [Restored](#restored).
 - **Status:** Stands. A model that had written none of them read each change since 657d967a. [The last section](#changed-by-the-reviewer) has had no second reader.
 - **Key figure:** Of 1,476 names of tests in 657d967a, three are gone, and each has a successor.

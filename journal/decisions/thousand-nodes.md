@@ -1,5 +1,7 @@
 # A thousand nodes on one machine, and growing under load
 
+Subject: Speed
+
 - **Decision:** Recovery from a silent peer must not add load: probes may be relayed, timeouts adapt, and dials are rationed.
 - **Status:** In use. 1,000 nodes pass on 63 machines, and still overload a single one.
 - **Key figure:** 1,000 nodes accepted 220,765 payments through faults with no violation, at a p99 of 66 ms.

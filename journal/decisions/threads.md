@@ -1,5 +1,7 @@
 # A node's threads
 
+Subject: Speed
+
 - **Decision:** Each lane has one thread, signatures are verified in batches of 64 to 127, and a busy thread gathers work for up to 2 ms.
 - **Status:** In use, except that the public port now has [threads of its own](hostile-clients.md#the-port), and [rounds](rounds.md) have replaced the gathering.
   Without IFMA, [batches are smaller](outside-the-lanes.md).

@@ -1,5 +1,7 @@
 # One timetable for a large, busy grid
 
+Subject: Packets and links
+
 - **Decision:** From 50 nodes on, busy nodes keep a common beat of 7 ms: rows, then columns, then entries. A full grid is preferred to one with a short row. `scripts/build-tuned` makes a profile-guided build.
 - **Status:** In use. **The aim of a fifth less CPU is missed.** The timetable saves none, and the tuned build saves 7%.
 - **Key figure:** On 63 small machines at 500,000 a second, a typical second's p50 fell by 4 ms, its p90 by 7, and its p99 by 6 ± 2.

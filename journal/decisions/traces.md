@@ -1,5 +1,7 @@
 # Making a slow payment explain itself
 
+Subject: Speed
+
 - **Decision:** A payment's ID decides whether it is traced, each span lies on one node's clock, and nothing is added to messages or log entries.
 - **Status:** In use since 1886ec0, for one payment in 1,024.
 - **Key figure:** On 63 machines, the two hops between validator and leader take 23 ms of a median payment's 50, and 63 ms of the slowest's 133.

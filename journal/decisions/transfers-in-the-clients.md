@@ -1,5 +1,7 @@
 # The clients' transfers keep no state, and the wallet keeps its anchors
 
+Subject: SDKs and the wallet
+
 - **Decision:** Each SDK only asks, checks, signs and submits. The index counts every refund, also those of the wallet and of Python's `Index.refund`. The wallet still pays requests and takes invoices by [its anchors](once-in-the-wallet.md).
 - **Status:** It stands. The anchors can go once the three obstacles below have.
 - **Key figure:** Python's own scheme for refunds, with its search for the oldest coin, is gone. Each SDK passes the same 25 bodies of `sdk/transfer-vectors.json`, 19 of which it must refuse.

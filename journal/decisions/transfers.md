@@ -1,5 +1,7 @@
 # Transfers that pay once
 
+Subject: The index and webhooks
+
 - **Decision:** the index fixes one body for each key, logs bodies in batches, and has the ledger reserve each batch's place before it gives a body out.
 - **Status:** stands.
 - **Key figure:** in the model, no key pays twice, and each of six omissions from the rule makes one do so.

@@ -1,5 +1,7 @@
 # Two starts of one node
 
+Subject: Replication, splits and moves
+
 - **Decision:** Each group orders the starts of its members with a crash vector, kept on disk and sent in every message. A vouch
   names the process that it is for. Neither a vouch nor a node's own alarms need the directory.
 - **Status:** In use since aef098a, now as the second defence. [A later entry](naming-starts.md) has three more bugs, and removes what this one says a

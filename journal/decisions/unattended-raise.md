@@ -1,5 +1,7 @@
 # Raising the format with no command
 
+Subject: Upgrades
+
 - **Decision:** The directory's members raise the format once every process has been up for a day in a build that has the newer one. A hold is a record in the directory.
 - **Status:** In force.
 - **Key figure:** None was measured. Format 26's fixes of safety did nothing in a cluster whose operator had not run `tollgate upgrade`.

@@ -1,5 +1,7 @@
 # The upgrade from 657d967a, and one format number
 
+Subject: Upgrades
+
 ## The problem
 
 657d967a has no witnesses, and its commit indexes cover entries that none has marked, so its logs cannot be used once every answer needs a mark. The way left was a restore, which lost much.

@@ -1,5 +1,7 @@
 # A shard that waits for a snapshot gets it at full speed
 
+Subject: Replication, splits and moves
+
 - **Decision:** The leader marks its offer of a snapshot as urgent if it cannot commit without one. The receiver then ignores the rate limit, and keeps up to four pieces under way.
 - **Status:** Built. A copy that is large enough can still outlast the 10 s limit on claims, as `docs/guarantees.md` says.
 - **Key figure:** In the simulated run that showed the problem, the copy takes 2.9 s, where it was unfinished after 9 s.

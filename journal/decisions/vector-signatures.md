@@ -1,5 +1,7 @@
 # Signature arithmetic of our own
 
+Subject: Speed
+
 - **Decision:** Signatures stay with the libraries: `commonware` with IFMA, and `ed25519-zebra` without.
 - **Status:** Our own verifier is complete in dcbba07b, and b3e84174 removes it.
 - **Key figure:** It takes 12 to 13 µs a signature with AVX2, where `ed25519-zebra` takes 23 to 25. With IFMA it takes 4.2 to 4.4.

@@ -1,5 +1,7 @@
 # A wallet asks the index, and never reads the feed
 
+Subject: SDKs and the wallet
+
 - **Decision:** A wallet learns its coins, and what its copies have done, from its own key's payments in the index. The [anchors](once-in-the-wallet.md) stay.
 - **Status:** It stands.
 - **Key figure:** On a ledger of 70,000 payments, a wallet's first request made the nodes read 22 MB. It now makes them read nothing.

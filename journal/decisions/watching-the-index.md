@@ -1,5 +1,7 @@
 # Watching the index
 
+Subject: The index and webhooks
+
 - **Decision:** Probes are on the API's port, and metrics on a port of their own. A process is ready while a node and any database answer it.
 - **Status:** It stands.
 - **Key figure:** However many ask, a process makes at most two looks a second, and none while nobody asks.

@@ -1,5 +1,7 @@
 # Where the time goes on separate machines
 
+Subject: Speed
+
 - **Decision:** Team leaders stay, with credit. Next come less work for a follower, fewer hops for small clients, and a way round a starved team.
 - **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on three sets of hosts.
 - **Key figure:** With 4 billion coins on 126 machines and a zone down, `gateways` had 493,000 to 500,000 a second accepted, where the first run had 250,000. The p99 was 618, 893 and 12,714 ms.

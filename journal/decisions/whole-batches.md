@@ -1,5 +1,7 @@
 # A turn's requests as one batch, and quiet Claims
 
+Subject: Speed
+
 - **Decision:** A validator writes a turn's requests for all shards into one batch, and a call's number says where its record is.
 - **Status:** In use. Quiet Claims, by which a shard tells the validator of a grant only when that is needed, gained nothing at first. They came into use [with team leaders](a-leaders-lane.md).
   The two are the first of [six stages](#the-stages-that-remain) toward a batch that stays whole from the socket to apply.

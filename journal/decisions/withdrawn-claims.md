@@ -1,5 +1,7 @@
 # Rivals that never finished on slow disks
 
+Subject: Claims and rivals
+
 - **Decision:** On a slow log, an attempt that gives way withdraws its waiting Claims, and its dry run waits until the holder is done. No new ticket joins a stale claim, even behind a queued one.
 - **Status:** In use. The schedule `slowclaims` [still failed](#the-verdict-on-the-schedule), on a figure that is not promised. It [now judges one payment's claims](independent-checks.md#what-slowclaims-judges), which are at the limit.
 - **Key figure:** With writes of 600 ms, some contest had no winner after 10 s in 45 of 200 seeds of the attack `slow-rivals`. Now none does in 1,000.

@@ -1,5 +1,7 @@
 # Checking witnesses: four models, and the simulator
 
+Subject: Witnesses
+
 - **Decision:** Each question about witnesses has a small exhaustive model in `crates/testing/witness-model`. The simulator runs the real code with witnesses, and lets any number of replicas forget in any way.
 - **Status:** In use.
 - **Key figure:** The models corrected five rules before they were built. The simulator then found a double spend that the last release had too, and three stalls.

@@ -1,5 +1,7 @@
 # The witness process, and the nodes' client of it
 
+Subject: Witnesses
+
 - **Decision:** One thread reads every request, makes one synced write in place, and replies. Lanes write their own requests, and wake only for the reply that completes a quorum.
 - **Status:** In use since 55168447. [The last sections](#in-detail-its-folder-and-ports) describe it.
 - **Key figure:** A mark's round trip took 510 to 710 µs at the median, where a bare TCP echo around one synced write took 330 to 520.

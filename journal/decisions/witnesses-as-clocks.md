@@ -1,5 +1,7 @@
 # Ledger time goes by the clocks of a shard's voters and witnesses
 
+Subject: Time and expiry
+
 - **Decision:** A witness's reply carries its clock. Ledger time stays within 10 s of the median of all six, and two clocks that agree with it keep it from following a jump. The directory has no part in it.
 - **Status:** In use.
 - **Key figure:** Three nodes now get right two cases that we had called impossible, and three figures have left the directory's updates.

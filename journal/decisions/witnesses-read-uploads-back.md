@@ -1,5 +1,7 @@
 # Witnesses read each upload back, and each zone has one vote
 
+Subject: The archive
+
 - **Decision:** Before a shard drops a segment or a sealed list, three witnesses look for that file in their own stores. They vote by zone, and after any dissent all are heard.
 - **Status:** In use, from format 27.
 - **Key figure:** It costs three questions on [kept connections](kept-connections.md) and three reads of an index for each upload, and no write. That is about $1.20 a month for a node with four shards, by S3's list prices.

@@ -1,5 +1,7 @@
 # Witnesses: holding the commit
 
+Subject: Witnesses
+
 The rules are in [replication](../../docs/replication.md#committing-with-witnesses). This entry says how they came to be what they are.
 
 ## The problem

@@ -1,5 +1,7 @@
 # With one replica, a muster asked nobody
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_lone_replica_on_an_old_disk_does_not_pass_its_own_muster` in the simulator's `witnessed` tests, and `a_lone_replica_that_loses_two_witnesses_is_restored` in the cluster's.
 - **Cost:** A cluster with one replica of each shard needs a restore once it has lost two witnesses of a trio for good.

@@ -1,5 +1,7 @@
 # A test's pause of a node took effect late
 
+Subject: Testing
+
 - **Found by:** CI, where `claims_that_are_open_in_a_backup_end_as_they_had_ended_since` failed once: a rival was rejected for a spent coin.
 - **Outcome:** The fault was in the tests' tool. `LocalNode::pause` now waits until the process has stopped. The test is unchanged.
 - **Test:** that one.

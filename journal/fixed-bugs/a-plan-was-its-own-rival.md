@@ -1,5 +1,7 @@
 # A plan took itself for another restore
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed before any release had it.
 - **Test:** `a_plan_is_not_its_own_rival_if_a_node_gives_the_stores_their_ids_meanwhile`
 - **Cost:** A plan reads the stores' notes once more.

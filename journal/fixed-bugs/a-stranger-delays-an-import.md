@@ -1,5 +1,7 @@
 # A client could delay the import of an issuer that is a policy
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed. Only a token with no rate limit may reserve a key.
 - **Test:** `a_client_that_knows_the_policy_cannot_take_an_import_s_turn` in the cluster tests.
 

@@ -1,5 +1,7 @@
 # `witness abandon` of a whole trio reported success and did nothing
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_whole_trio_is_abandoned_only_with_one_of_it_started_empty`.
 - **Cost:** None.

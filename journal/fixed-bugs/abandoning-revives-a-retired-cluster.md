@@ -1,5 +1,7 @@
 # `witness abandon` revived a cluster that a restore had retired
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `abandoning_the_retired_witnesses_does_not_revive_the_cluster`.
 - **Cost:** A plan bars every later abandonment, even if it was cut short.

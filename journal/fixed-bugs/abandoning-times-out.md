@@ -1,5 +1,7 @@
 # `witness abandon` timed out beside a silent store and a silent node
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `an_abandonment_is_answered_in_time_beside_a_silent_store_and_silent_nodes`.
 - **Cost:** None.

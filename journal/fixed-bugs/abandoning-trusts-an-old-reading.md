@@ -1,5 +1,7 @@
 # `witness abandon` trusted a survivor that had last read the archive before the restore
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `abandoning_needs_every_store_or_the_word_that_nothing_else_survives` and `a_store_that_was_replaced_may_still_hide_a_restore`.
 - **Cost:** While a store is down, or once one has been replaced, abandoning takes `--nothing-else-survives`.

@@ -1,5 +1,7 @@
 # The accepted loss of whole disks revived a shard that had moved away
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `the_loss_of_whole_disks_does_not_revive_a_shard_that_has_moved_away` and `a_shard_that_had_moved_away_comes_back_once_its_holders_say_that_they_have_lost_it`.
   `a_shard_that_had_moved_away_comes_back_when_its_loss_is_accepted_by_name` and `a_node_that_had_left_before_the_backup_is_not_waited_for` guard the ways out.

@@ -1,5 +1,7 @@
 # A few tokens kept every admin out of a node
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `clients_that_take_every_connection_cannot_keep_an_admin_out` and `a_client_that_holds_little_is_not_refused_for_what_others_have_left_behind`, in `api`.
 - **Cost:** Clients may own 3,583 of a node's 4,096 connections. Beyond that, or beyond 1,023 at one address, the client with the most loses its oldest.

@@ -1,5 +1,7 @@
 # `archive_unusable` stayed raised after the archive was back
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `the_alarm_for_a_payment_that_is_not_sealed_yet_ends_when_the_store_is_back`, which fails without the fix.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # One token filled a node's memory by announcing long messages
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `the_length_that_a_grpc_message_announces_counts_at_once` and `a_message_counts_from_its_prefix_on_and_stays_with_its_own_batch`, in `api`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # Strangers filled a small node's memory
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `the_bound_on_what_strangers_hold_follows_the_memory_limit`, in the cluster tests.
 - **Cost:** On a node with less than 8 GiB, every client may have fewer bytes under way, down to an eighth.

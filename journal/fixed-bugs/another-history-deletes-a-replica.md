@@ -1,5 +1,7 @@
 # A replica that another history had removed deleted its entries
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed, in format 26.
 - **Test:** `replicas_that_another_history_has_removed_keep_their_entries`, and the three tests of `witnessed/forgetting/contradicted.rs` that name another history, in the simulator.
 - **Cost:** A checkpoint has 24 more bytes for each of the last 4,096 terms. A replica that missed its own removal keeps its data until a member of the group answers.

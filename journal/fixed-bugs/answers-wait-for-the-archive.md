@@ -1,5 +1,7 @@
 # Every answer waits for the archive, and nine attacks miss their limits beside a slow one
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Answers wait for the second fastest witness instead.
 - **Test:** On real processes, `a_shard_that_lacks_a_voter_goes_on_while_every_store_is_down`. In [the simulator](../decisions/successors-in-the-simulator.md): `every_attack_is_withstood`, whose seeds draw archives of any speed.
 

@@ -1,5 +1,7 @@
 # A replay stops at a split that was applied, and that the lost history never had
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A split that is applied is final.
 - **Test:** On real processes, `a_restore_keeps_payments_and_splits_through_crashes_and_archives_on`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_split_that_was_never_marked_makes_no_shard`; attack `forgotten-split`.
 

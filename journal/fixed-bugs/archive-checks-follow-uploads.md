@@ -1,5 +1,7 @@
 # The archive's checks ran at the pace of its uploads, however quick or slow
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `the_stores_are_compared_at_their_own_pace_however_seldom_shards_upload`. No test measures the processor time.
 - **Cost:** With `archive_interval_s` under 10, a file that one store has lost or damaged is found no sooner than with the default.

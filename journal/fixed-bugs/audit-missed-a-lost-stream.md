@@ -1,5 +1,7 @@
 # The offline audit passed although a shard's whole stream was lost
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_offline_audit_finds_a_whole_stream_lost_in_one_store_or_in_all`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # The audit passed with wrong totals while shards were stalled
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_audit_fails_while_shards_are_stalled` in the cluster's tests, and `replicas_that_agree_prove_nothing_without_a_leader_whom_they_follow`.
 - **Cost:** An audit needs a leader in every shard. A replica's answer has three more fields (wire version 19).

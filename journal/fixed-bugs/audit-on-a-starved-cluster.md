@@ -1,5 +1,7 @@
 # `audit` failed on a sound but starved cluster
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `under_load_it_is_enough_that_each_shard_is_heard_in_some_look`
 - **Cost:** None.

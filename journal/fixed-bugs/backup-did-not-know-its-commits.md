@@ -1,5 +1,7 @@
 # A test of salvage took its backup too soon
 
+Subject: Testing
+
 - **Outcome:** Fixed. The test was wrong.
 - **Test:** `old_twin_damaged_and_foreign_disks_give_a_right_result_or_a_refusal`
 - **Cost:** None.

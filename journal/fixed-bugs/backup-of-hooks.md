@@ -1,5 +1,7 @@
 # The documented backup of `hooks` could not be put back without losing deliveries
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_backup_of_hooks_misses_no_payment_whenever_it_is_put_back_into_sqlite`, and `_into_postgres`. `a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue` covers the upgrade.
 - **Cost:** Three more tables, and a look at 2,000 hooks a second. A hook that is put back is sent its whole history again.

@@ -1,5 +1,7 @@
 # A backup of 1.0.0's SQLite file was opened under the upgraded file's log
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_backup_of_the_release_is_not_opened_under_the_log_of_its_upgraded_file`.

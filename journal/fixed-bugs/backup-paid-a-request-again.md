@@ -1,5 +1,7 @@
 # A payer's backup paid a request again
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the SDKs (a model).
 - **Outcome:** Fixed.
 - **Test:** `no_copy_pays_a_request_again`.

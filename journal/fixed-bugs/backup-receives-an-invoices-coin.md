@@ -1,5 +1,7 @@
 # Without `--invoice`, a backup received a coin with which an invoice was taken
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the newest fixes (a model). 1.0.0 has the bug too.
 - **Outcome:** Fixed.
 - **Test:** `a_backup_that_has_seen_an_invoices_coin_does_not_receive_it_without_the_invoice` and `a_backup_does_not_receive_the_second_coin_of_an_invoices_payment`.

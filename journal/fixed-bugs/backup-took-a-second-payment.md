@@ -1,5 +1,7 @@
 # A backup took a second payment of an invoice
 
+Subject: SDKs and the wallet
+
 - **Found by:** its developers (models), who only documented it. An independent tester of a shop's tools (a model) then showed it.
 - **Outcome:** Fixed.
 - **Test:** `a_backup_that_cannot_search_takes_no_invoice`. `no_backup_takes_an_invoice_again` took its first invoice with a token that lacks `feed`, and now uses one that has it.

@@ -1,5 +1,7 @@
 # A backup with a receipt in doubt took its invoice again
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the SDKs (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_backup_that_has_a_receipt_in_doubt_does_not_take_its_invoice_again`.

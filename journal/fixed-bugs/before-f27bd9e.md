@@ -1,5 +1,7 @@
 # Bugs that the fault tests found
 
+Subject: Testing
+
 - **Decision:** We record every bug that a fault test finds, and have every change to a fault test reviewed by somebody who did not make it.
 - **Status:** A running record. Some of the fixes below have since been replaced, as their links say. The bugs that the first
   version's tests missed are listed in [the guarantees](../retired/what-earlier-versions-got-wrong.md#what-the-first-version-got-wrong).

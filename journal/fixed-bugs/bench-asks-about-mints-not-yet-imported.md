@@ -1,5 +1,7 @@
 # A load machine called `not_found` wrong for mints that nobody had imported yet
 
+Subject: Testing
+
 - **Outcome:** Fixed. The fault was the benchmark's, and the cluster's answers were right.
 - **Test:** `a_load_machine_asks_only_about_the_mints_that_it_imported` and `a_load_machine_waits_for_the_other_parts_import`.
 - **Cost:** A part fails if another's import has not ended by `--start-at`.

@@ -1,5 +1,7 @@
 # A benchmark minted into the operator's ledger, to keys that a stranger could find
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `bench_mints_nothing_into_a_ledger_that_was_not_made_for_it`, `neither_its_seed_nor_its_signatures_give_away_a_guarded_stocks_keys`, and the first step of `two_load_machines_ride_out_a_dead_cluster_and_their_records_merge`.
 - **Cost:** At a running cluster, a load needs `--worthless-ledger ID` and the issuer's key, also with `--skip-import`. It no longer uses the fast signer there, so it needs more load machines for the same rate.

@@ -1,5 +1,7 @@
 # A hung process that reaches only a new shard can still take its stand-in with it
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md).
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `a_hung_process_does_not_take_its_stand_in_with_it`.
 

@@ -1,5 +1,7 @@
 # A hung process and its stand-in could both exit
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed, if the hung process reaches one of its other groups within 2 s. [The other case](both-twins-exit-after-a-cut.md) is still open.
 - **Test:** `a_hung_process_does_not_take_its_stand_in_with_it`.
 - **Cost:** A replica that a message creates, or that learns of a higher start of its node, begins to rejoin a tick or two later. It is up to 2 s later if no other group of its lane has a majority.

@@ -1,5 +1,7 @@
 # A restore took two servers' buckets of one name for one store
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_restore_into_another_servers_buckets_of_the_same_names_bars_a_second_one`.
 - **Cost:** None.

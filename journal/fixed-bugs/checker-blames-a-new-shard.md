@@ -1,5 +1,7 @@
 # The simulator took a new shard for one that had lost an entry
 
+Subject: Testing
+
 - **Outcome:** Fixed. The fault was in the checker.
 - **Test:** `a_shard_that_has_just_been_split_off_has_lost_no_entry`, in the simulator.
 - **Cost:** None.

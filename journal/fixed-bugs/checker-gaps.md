@@ -1,5 +1,7 @@
 # The scenarios' checker passed five broken histories
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** the last five tests of `crates/testing/chaos/src/check/tests.rs`.
 - **Cost:** The record has two new kinds of entry. Older records can still be judged, but their faults then excuse no refused status.

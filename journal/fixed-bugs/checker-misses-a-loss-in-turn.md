@@ -1,5 +1,7 @@
 # The simulator blamed a claim when both holders had lost an entry
 
+Subject: Testing
+
 - **Outcome:** Fixed. The fault was in the checker.
 - **Test:** `an_entry_that_is_applied_between_its_two_losses_counts_as_lost`, in the simulator.
 - **Cost:** About one more run in 19,000 is excused from making progress.

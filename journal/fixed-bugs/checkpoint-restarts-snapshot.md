@@ -1,5 +1,7 @@
 # A checkpoint restarted the snapshot that its shard was waiting for
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_checkpoint_does_not_restart_an_urgent_snapshot` in the simulator.
 - **Cost:** The work of the abandoned checkpoint is lost, and the leader's log is truncated later.

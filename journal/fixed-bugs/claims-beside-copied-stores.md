@@ -1,5 +1,7 @@
 # Claims lasted over 10 s when the nodes' stores became unshared copies
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores` on real nodes, and `an_objection_that_lasts_ends_the_wait_until_it_is_withdrawn`.
   For the gap that the first fix left, `a_peer_that_objects_for_a_moment_and_falls_silent_does_not_put_the_archive_out` on real nodes, and `objections_that_are_not_repeated_do_not_end_the_wait`.

@@ -1,5 +1,7 @@
 # Claims outlast 10 s when a voter is down and the archive is slow
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Claims do not wait for the archive.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `claims_end_when_a_node_dies_beside_a_very_slow_archive`; attack `dead-validator`.
 

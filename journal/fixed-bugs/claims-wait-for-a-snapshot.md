@@ -1,5 +1,7 @@
 # A claim outlasts 10 s while its shard's majority waits for a large snapshot
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed in format 27, by [annexes](../decisions/annexes.md). The rest of this entry is from before that.
 - **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator.
 - **Cost:** While several shards catch up over one full link, all but one have half their share of it.

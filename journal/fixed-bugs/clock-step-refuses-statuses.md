@@ -1,5 +1,7 @@
 # A step of the wall clock makes a node refuse statuses for a moment
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed. A fix of ours had caused it.
 - **Test:** `a_node_tells_the_status_of_an_acked_payment_while_its_clock_steps_ahead`.
 - **The bug:** When a node's wall clock steps ahead by more than about 4 s, the node tells every token `no_majority` until its next renewal, up to a quarter of a second later. That breaks P4b and P7. No answer is wrong.

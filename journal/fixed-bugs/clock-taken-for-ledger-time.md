@@ -1,5 +1,7 @@
 # `audit` failed on a sound cluster after a long stop
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_audit_passes_under_load_and_an_offline_one_finds_a_gap`
 - **Cost:** Under load, the audit waits for one more upload.

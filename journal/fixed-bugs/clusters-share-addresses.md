@@ -1,5 +1,7 @@
 # Two temporary clusters could get the same addresses
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** `two_temporary_clusters_run_at_once_although_they_have_drawn_the_same_addresses`, which failed before.
 - **Cost:** Each temporary cluster holds one more socket.

@@ -1,5 +1,7 @@
 # Each query of a coin scanned all of its shard's claims
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `reading_a_coin_costs_no_more_beside_many_claims`
 - **Cost:** None.

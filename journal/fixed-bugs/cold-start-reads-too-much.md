@@ -1,5 +1,7 @@
 # After a power cut, each shard read every stream for itself
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `cold_starts` shows that the shared reading finds the same losses. The time was measured with the tester's scripts, and has no test of its own.
 - **Cost:** A shard may wait for a reading that is under way, and for one that reaches further back than it needs.

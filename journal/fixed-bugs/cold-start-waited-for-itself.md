@@ -1,5 +1,7 @@
 # After the witnesses restarted, a node's shards waited for each other's reads
 
+Subject: Witnesses
+
 - **Outcome:** Fixed before any release had it.
 - **Test:** `shards_that_read_one_directory_together_do_not_wait_for_each_others_calls`
 - **Cost:** A shard holds the names of the segments that it must read.

@@ -1,5 +1,7 @@
 # The comparison of the stores made a node's marks seem lost
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_wrote_no_mark_while_a_store_was_down_is_not_reported_missing`.
 - **Cost:** None.

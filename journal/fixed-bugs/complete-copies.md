@@ -1,5 +1,7 @@
 # Records are lost if all nodes mount complete copies of every store, and those are thrown away
 
+Subject: The archive
+
 - **Outcome:** Fixed. Nodes take copies for the archive [only on an operator's word](#originals).
 - **Test:** On real processes, `all_nodes_together_drop_nothing_into_complete_copies_of_both_stores`.
 

@@ -1,5 +1,7 @@
 # Nodes exited when a lost store was replaced by a copy of the other
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `no_node_exits_when_a_lost_store_is_replaced_by_a_copy_of_the_other` on real nodes, `a_reverted_machine_writes_to_a_store_that_has_lost_its_marks_only_what_another_has_kept` and `a_machine_that_has_found_its_marks_lost_passes_no_round_for_a_read_either`.
 - **Cost:** A node's rounds fail until its next regular write of marks, which is within a second, or for as long as no other store answers. They open no shortcut meanwhile.

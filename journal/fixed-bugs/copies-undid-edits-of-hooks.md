@@ -1,5 +1,7 @@
 # A merge undid a loaded dump or a removal by 1.0.0, and an old disk of 1.0.0 undid a new secret
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `of_a_database_and_a_dump_the_later_stands` and `an_old_disk_of_release_1_0_0_brings_back_no_replaced_secret`.

@@ -1,5 +1,7 @@
 # A node gave up data that its partners still needed
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_partner_that_has_yet_to_rejoin_does_not_count`, `a_report_from_before_the_request_does_not_count` and
   `a_join_that_is_repeated_is_judged_again_before_it_gives_up_data`, in the directory's tests.

@@ -1,5 +1,7 @@
 # A corrected file, or a respelt name, was minted again
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_corrected_file_or_a_respelt_name_is_refused_and_mints_nothing`, `a_name_is_found_from_its_hash_and_another_spelling`, `a_rows_mint_is_the_one_that_657d967a_made`,
   `a_long_name_that_is_respelt_mints_nothing`, `of_two_versions_or_spellings_that_are_imported_at_the_same_time_one_mints`, and the model `of_versions_that_overlap_and_are_killed_one_has_all_that_is_minted`.

@@ -1,5 +1,7 @@
 # A second lost payment hid a cover, so a request or a refund was paid again
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the newest fixes (a model).
 - **Outcome:** Fixed, except for a request in [a copy that never saw its payment](cover-forgets-a-reference.md).
 - **Test:** `a_payment_whose_money_was_passed_on_to_a_covered_coin_is_not_made_again` and `a_refund_whose_coin_was_covered_is_not_made_again`. `a_new_sale_is_received_although_its_id_is_in_a_hole` shows the regression below.

@@ -1,5 +1,7 @@
 # After `restore --cover`, a wallet could repeat a covered payment
 
+Subject: SDKs and the wallet
+
 - **Found by:** the developer of the wallet (a model), while fixing [covered refunds](covered-refund-is-repeated.md).
 - **Outcome:** [No restore makes a cover any more.](../decisions/no-cover.md) In a ledger that has one, a copy that never saw a covered payment [can still pay its request again](../limits/backup-and-an-old-cover.md). The payer is debited once, and the issuer bears the first payment.
 - **Test:** `a_request_whose_lost_payment_may_be_covered_is_not_paid_again`.

@@ -1,5 +1,7 @@
 # One owner's token could search the covered coins of others
 
+Subject: Tokens and security
+
 - **Found by:** a second reader of the fix for [covered refunds](covered-refund-is-repeated.md) (a model). That fix caused it, and no release had it.
 - **Outcome:** Fixed.
 - **Test:** `a_shops_token_cannot_tell_which_stranger_has_a_covered_coin` and `a_covered_coin_is_confirmed_only_if_it_is_stated_in_full`.

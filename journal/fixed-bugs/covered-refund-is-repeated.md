@@ -1,5 +1,7 @@
 # After `restore --cover`, a refund whose coin was covered was made again
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed, and so is the same mistake in `pay REQUEST`, `resume` and `receive`. [One case remains](cover-forgets-a-reference.md) for a copy that never saw the lost payment.
 - **Test:** `a_refund_whose_coin_was_covered_is_not_made_again`, `a_request_whose_coin_was_covered_stays_paid` and `test_a_refund_that_a_cover_may_have_paid_is_not_made_again`.

@@ -1,5 +1,7 @@
 # A machine that is paused with its clock can call an old replica current
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No vouch relies on that line of the log.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `stopped-clock`; `late_answers_to_a_paused_start_lose_no_ack`.
 

@@ -1,5 +1,7 @@
 # A cursor that had been cut short was taken for a whole one
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_stored_cursor_that_is_cut_short_anywhere_is_refused`, in Rust and in Python.
 - **Cost:** An empty stored cursor is now an error, and no longer the beginning of the ledger.

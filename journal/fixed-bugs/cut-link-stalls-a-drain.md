@@ -1,5 +1,7 @@
 # One cut link stalled a drain, or the repairs on a slow node
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed, but [a node whose replicas are all led by the directory's leader](../open-bugs/cut-node-with-one-leader.md) can still lose them.
 - **Test:** `attacks::cut_links` in the simulator. The three new tests that pass now each failed before.
 - **Cost:** A move beside a cut link waits for two orders to lapse, and for a handover. The tester's drain takes 22 s, against 10 s without the cut.

@@ -1,5 +1,7 @@
 # One cut link still stopped repairs
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed. [A later fix](cut-link-stalls-a-drain.md) covers drains, and a cut node that is slow or has no other leader.
 - **Test:** `replicas_are_rebuilt_on_a_node_that_is_cut_from_the_directorys_leader`, in the simulator.
 - **Cost:** Such a repair begins about 4 s late, after a handover.

@@ -1,5 +1,7 @@
 # Nodes that were cut off during a move of the archive dropped payments into the old stores
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `stores_that_the_archive_has_left_refuse_nodes_witnesses_and_commands`, `a_node_that_hears_from_neither_panel_nor_directory_stops_writing`
 - **Cost:** Nothing is archived while half of the panel and most of the directory are silent. A bucket gets one more read for each seal, and for each copy that a witness writes.

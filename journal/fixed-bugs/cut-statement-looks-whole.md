@@ -1,5 +1,7 @@
 # Behind nginx, a statement that was cut short looked whole
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_long_statement_states_its_length_to_a_proxy`.
 - **Cost:** Over HTTP/1.0 a statement is read twice, and the first reading must end within the 75 s of a request.

@@ -1,5 +1,7 @@
 # One flipped bit made a node discard all its replicas, so two bits lost the whole ledger
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed. [Damage to the structure of the log](shared-files-cost-every-replica.md) was a bug of its own.
 - **Test:** `tests/salvage.rs` in `tollgate-storage`, the cluster tests in `damaged_replicas.rs`, and the simulator's attacks `dropped-replica` and `two-dropped-replicas`, with the planted bug `forget-dropped-log`.
   The simulator's random faults now drop replicas too.

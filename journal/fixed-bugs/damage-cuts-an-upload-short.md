@@ -1,5 +1,7 @@
 # A segment that was damaged in the one store that it had reached stopped its shard's uploads
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_segment_that_is_damaged_in_the_only_store_that_it_has_reached_is_uploaded_to_the_other`
 - **Cost:** None.

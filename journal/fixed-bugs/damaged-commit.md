@@ -1,5 +1,7 @@
 # A flipped bit in a validator reached every replica
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `a_payment_that_was_damaged_in_its_validator_stays_out_of_the_log`, which flips each bit of a Commit's payment and ID.
 - **Cost:** The leader checks the payment's rules once more, and hashes it.

@@ -1,5 +1,7 @@
 # A damaged `watermark` of an earlier epoch kept a restored cluster from starting
 
+Subject: Restores and audits
+
 - **Found by:** an independent tester of [the fix for copies of such files](restore-copies-a-damaged-mark.md) (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_stream_whose_end_is_recorded_is_read_although_its_idle_mark_is_damaged_everywhere`.

@@ -1,5 +1,7 @@
 # After a power cut, a last write that was damaged in both places passed for a torn one
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_for_a_torn_one` and `a_last_write_that_is_damaged_in_both_places_keeps_its_vote_or_after_a_power_cut_leaves_a_doubt`.
   `a_write_that_a_power_cut_tears_in_both_places_leaves_no_doubt` guards the other side.

@@ -1,5 +1,7 @@
 # If the index's machine died amid a `COPY`, no index could use that database
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_process_that_falls_silent_amid_a_write_loses_its_locks`.
 - **Cost:** Rows are added with `INSERT`, which is slower than `COPY`. We did not measure by how much.

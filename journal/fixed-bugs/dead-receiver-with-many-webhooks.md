@@ -1,5 +1,7 @@
 # A dead receiver with thousands of webhooks delayed other merchants
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_hung_receiver_with_thousands_of_webhooks_delays_no_other`.
 - **Cost:** One receiver has at most about 400 rounds under way from one database. Its other hooks wait for up to 2 s, or 10 s if they are failing.

@@ -1,5 +1,7 @@
 # One election under load stopped a shard for the rest of an outage
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_goes_on_in_an_outage_once_its_deposed_leader_is_back`, on bare Raft groups, which fails without the fix. In the model, `an_heir_need_not_have_what_its_predecessor_never_committed`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A directory that had fallen behind never answered a command again
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `nodes_that_keep_asking_to_join_a_slow_directory_are_let_in` and `nodes_join_a_small_cluster_with_slow_disks`, in the simulator.
 - **Cost:** A command that waits for over 2 s loses its place, and up to half a second.

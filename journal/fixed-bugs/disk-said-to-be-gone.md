@@ -1,5 +1,7 @@
 # Alarms advised giving up a disk that was still needed
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `no_alarm_says_that_a_disk_is_gone_when_it_may_only_be_unmounted` and `no_alarm_advises_removing_a_node_that_a_shard_needs`, in the directory's tests.
 - **Cost:** None.

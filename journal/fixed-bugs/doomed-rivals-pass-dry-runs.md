@@ -1,5 +1,7 @@
 # Doomed rivals passed their dry runs, and kept a coin from its owner
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `doomed_rivals_cannot_pass_their_dry_runs_and_keep_a_coin` in the simulator.
 - **Cost:** A payment that has met a rival waits one round of Raft more for a parent that is still queued. Other payments make no dry run.

@@ -1,5 +1,7 @@
 # One store that was down held webhooks back
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_hangs_holds_up_one_call_at_a_time_and_is_heard_once_it_is_back` and `two_processes_with_one_reader_go_on_sending_while_no_copy_can_be_read`.

@@ -1,5 +1,7 @@
 # `node drain` gave up when one endpoint died, and could watch another node
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_drain_watches_the_node_that_it_names_even_if_an_endpoint_dies`, in the cluster's tests.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # Drained nodes that were switched off kept a restarted cluster from accepting payments
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `drained_nodes_that_are_switched_off_hold_up_neither_payments_nor_uploads`.
 - **Cost:** A drained node can no longer object when all the others mount copies of the stores.

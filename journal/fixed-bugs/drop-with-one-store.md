@@ -1,5 +1,7 @@
 # Dropping a voter let a shard do without both that voter and a store
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_leader_that_is_reverted_to_before_a_drop_answers_no_stale_read_from_the_other_store` and `a_shard_needs_every_store_once_after_a_voter_is_dropped`. Both failed before the fix.
 - **Cost:** A shard that drops a voter while a store is down waits until that store is back or replaced. It already waited before the drop.

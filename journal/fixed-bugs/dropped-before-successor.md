@@ -1,5 +1,7 @@
 # A sound voter was dropped before its successor was whole
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** The attack `unmounted-disk`, which failed 20 seeds of 20 before the fix and none after.
 - **Cost:** After a disk is replaced, a partner that restarts needs a vouch until the copy has ended, and not only for a few seconds. Removing the old ID ends that early.

@@ -1,5 +1,7 @@
 # A dump of `hooks` deadlocked with the running index, and was dropped whole
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** None. The trigger has gone, and a dump is loaded while the index is stopped.

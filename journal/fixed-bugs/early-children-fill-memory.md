@@ -1,5 +1,7 @@
 # Payments that waited for their parents took a node past its memory limit
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_parks_less_on_a_small_node`. `a_flood_of_orphans_pushes_out_only_its_own` shows what a shard does at that bound.
 - **Cost:** On a node with under 12 GiB, a shard parks fewer writes: about 5,000 with 512 MiB. The client that has parked the most is told `overloaded` for the rest.

@@ -1,5 +1,7 @@
 # Two elections in a row stopped a shard while the archive was down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_goes_on_in_an_outage_after_two_elections_in_a_row`. `a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut` and `a_leader_inherits_no_shortcut_beside_a_rival_of_its_term` guard its safety, each with a planted bug.
 - **Cost:** The wire and storage formats have changed, together with those for [restarts](restart-in-an-outage.md).

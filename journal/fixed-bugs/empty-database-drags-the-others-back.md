@@ -1,5 +1,7 @@
 # A database that came back empty took the sound ones back to the ledger's beginning
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_database_that_is_far_behind_takes_no_other_back` and `a_database_from_before_the_restore_is_rewound_alone`.
 - **Cost:** Each database that is over a minute behind reads the feed by itself.

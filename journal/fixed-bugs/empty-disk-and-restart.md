@@ -1,5 +1,7 @@
 # One empty disk and one restart stall a shard, with every node running
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A replica that starts waits for nobody.
 - **Test:** On real processes, the scenario `loss-and-restart`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `empty-disk-and-restart`.
 

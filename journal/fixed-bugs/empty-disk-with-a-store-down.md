@@ -1,5 +1,7 @@
 # A node with an empty disk exits while one store is unmounted
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_with_an_empty_disk_starts_while_either_store_is_unmounted`, in the cluster tests.
 - **Cost:** A mistyped path of one store now gives an alarm, and not a refusal, if another store opens.

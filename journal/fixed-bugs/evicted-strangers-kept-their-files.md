@@ -1,5 +1,7 @@
 # A burst of strangers could use up a node's files for a moment
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed, by reading. It showed once, and not in 16 more runs.
 - **Test:** `clients_and_strangers_leave_a_node_files_for_its_disk`, which fails only rarely without the fix.
 - **Cost:** The peer port yields once for each connection.

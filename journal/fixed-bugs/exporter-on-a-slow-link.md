@@ -1,5 +1,7 @@
 # The exporter never finished if an upload took over 30 s
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_file_of_coins_gets_through_a_slow_link_although_each_try_has_a_new_name`
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # One read or `stat` that failed during a start cut or erased a sound log
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `no_failed_read_or_stat_of_a_start_costs_any_data` and `a_failed_read_does_not_change_the_name_of_the_machine`.
 - **Cost:** A node whose disk keeps failing a read now exits at every start, until an operator replaces the disk.

@@ -1,5 +1,7 @@
 # A vouch that failed did not say what it had vouched for
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_vouch_that_fails_says_what_it_has_vouched_for` and `a_vouch_for_all_says_that_a_node_which_it_leaves_out_may_have_taken_it`, in the cluster tests.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # `archive_unusable` rose when a replica was merely behind
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_replica_that_has_not_applied_a_payment_yet_raises_no_alarm_about_the_archive`.
 - **Cost:** None.

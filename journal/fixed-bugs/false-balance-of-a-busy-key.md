@@ -1,5 +1,7 @@
 # `wallet balance` said 0 for a busy key that had a million
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the SDKs (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_complete_balance_is_one_that_the_key_had_though_a_copy_keeps_paying`.

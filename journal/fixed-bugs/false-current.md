@@ -1,5 +1,7 @@
 # Late answers made a replica say that it is current
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `late_answers_do_not_make_a_replica_current` and `a_vouch_that_takes_the_line_for_more_than_it_says_loses_no_answer`.
 - **Cost:** A replica whose partners take more than 2 s to answer does not count as current until they are quicker. It serves meanwhile. The line in the log is longer.

@@ -1,5 +1,7 @@
 # After a start from a backup, a restore called a sound segment damaged
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_payment_below_a_false_watermark_is_read_before_and_after_a_restore`, and `if_nobody_has_noticed_that_start_the_segment_is_not_called_damaged`.
 - **Cost:** Exports, audits and restores ask each store once for each epoch's `went-back`. In an epoch that has it, they read each segment's header twice.

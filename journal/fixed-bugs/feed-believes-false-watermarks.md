@@ -1,5 +1,7 @@
 # After a start from a backup, the feed left out payments, or failed
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after_a_restore`.
 - **Cost:** While a reader is in the archive, a shard's watermark stays at its last payment until the next record is read. To refuse a cursor after a restore, a node needs one store to answer.

@@ -1,5 +1,7 @@
 # After a power cut, `feed --cursor` had skipped payments for good
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `the_output_is_synced_before_each_cursor`.
 - **Cost:** One more sync a second.

@@ -1,5 +1,7 @@
 # `feed --since now --cursor` skipped payments after a stop in its first second
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `the_cursor_is_saved_before_the_first_payment_is_printed`.
 - **Cost:** Two more saves at a first start.

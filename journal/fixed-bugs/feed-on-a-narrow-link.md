@@ -1,5 +1,7 @@
 # On a link of 1 Mbit/s, a reader of the feed that was behind never caught up
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_reader_that_is_behind_gets_small_batches_and_can_go_on_after_any`.
 - **Cost:** A reader that catches up gets up to 16 times as many batches. We did not measure the effect on its rate.

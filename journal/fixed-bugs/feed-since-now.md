@@ -1,5 +1,7 @@
 # `feed --since now` skipped payments that were made after it began
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead`, in Rust for the command and in Python, and `a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will`.
 - **Cost:** `FeedCursor` has a new field. A reader whose first read of a shard fails at the node, or comes from a replica that lags, may also get some earlier payments.

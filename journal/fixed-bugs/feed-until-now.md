@@ -1,5 +1,7 @@
 # `feed --until now` left out acked payments if its clock was slow
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `until_now_has_every_ack_for_an_auditor_whose_clock_is_slow`.
 - **Cost:** `GetWatermark` now takes the `feed` scope too. With only that scope, `--until now` is refused by nodes of 1.0.0.

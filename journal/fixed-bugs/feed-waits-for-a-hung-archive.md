@@ -1,5 +1,7 @@
 # A reader that was up to date waited 30 s for a hung archive
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_reader_that_is_up_to_date_does_not_wait_for_a_hung_archive_once_its_shards_are_back`.
 - **Cost:** A stream that has found no replica, and waits for the archive, asks the shard again twice a second.

@@ -1,5 +1,7 @@
 # A reverted leader could lead an old disk past its fence
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_reverted_leader_releases_no_rival_with_an_old_disk_that_every_voter_has_answered`, and the others in `old_starts/fences.rs`. The model's are in `held_answers/reported.rs`.
 - **Cost:** Each envelope is 4 bytes longer, and 24 more for each voter that was ahead of a sender that is still fenced (wire version 22). There is no new exchange, and no election after a restart.

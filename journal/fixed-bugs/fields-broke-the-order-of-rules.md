@@ -1,5 +1,7 @@
 # Over HTTP, `fields` checked amounts before earlier rules
 
+Subject: Claims and rivals
+
 - **Found by:** an independent tester of payments (a model).
 - **Outcome:** Fixed.
 - **Test:** `fields_are_checked_in_the_order_of_the_rules`.

@@ -1,5 +1,7 @@
 # A wallet that was set to have no index could pay a request that a copy had paid
 
+Subject: SDKs and the wallet
+
 - **Found by:** the developer of the wallet (a model). A tester (a model) showed it on real processes, with an index that was only down.
 - **Outcome:** Fixed. No folder pays a request for an amount until an index has answered it. No release had the bug.
 - **Test:** `a_first_mint_without_the_index_lets_no_copy_pay_a_request_again`, `a_first_mint_while_the_index_is_down_lets_no_copy_pay_a_request_again` and `no_folder_pays_a_request_before_an_index_has_answered_it`.

@@ -1,5 +1,7 @@
 # Three cluster tests failed by chance after the rewrite for speed
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** the tests themselves, named below.
 - **Cost:** One test takes about 3 s longer.

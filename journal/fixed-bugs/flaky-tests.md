@@ -1,5 +1,7 @@
 # Five tests could fail by chance
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** the five tests themselves, named below.
 - **Cost:** None.

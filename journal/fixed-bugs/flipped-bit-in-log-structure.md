@@ -1,5 +1,7 @@
 # One flipped bit in the structure of the log cost a node all its replicas
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed. [Larger damage there](shared-files-cost-every-replica.md) is met by rebuilding the log.
 - **Test:** `a_flipped_bit_in_the_structure_of_the_log_is_corrected`.
 - **Cost:** A start reads the log's files once more. The time for that was not measured.

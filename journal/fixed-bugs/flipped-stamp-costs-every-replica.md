@@ -1,5 +1,7 @@
 # One flipped bit in the number of the log's last write cost a node all its replicas
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `a_flipped_bit_in_the_number_of_the_last_write_costs_nothing`.
 - **Cost:** Storage format 15.

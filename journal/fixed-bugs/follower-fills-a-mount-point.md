@@ -1,5 +1,7 @@
 # A follower whose directory was unmounted wrote to the mount point, with no alarm
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_follower_leaves_no_payment_in_the_mount_point_of_its_unmounted_directory`
 - **Cost:** Two `stat` calls for each write to a directory, which must be writable at the start.

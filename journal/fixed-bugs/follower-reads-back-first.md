@@ -1,5 +1,7 @@
 # New payments waited behind a follower's read-back
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_stream_at_the_present_does_not_wait_for_those_that_are_behind_and_they_get_the_rest`, and `new_payments_do_not_wait_for_a_followers_read_back` on real processes.
 - **Cost:** A reader that is behind gets a first burst of 6 MiB, where it was 8. Its rate is unchanged.

@@ -1,5 +1,7 @@
 # A follower began by the clock, and stored nothing after a stop or in an outage
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_follower_whose_clock_is_ahead_of_ledger_time_stores_every_payment`, `a_follower_that_restarts_while_the_archive_is_down_goes_on_where_it_was`, `a_follower_says_when_it_is_behind_and_keeps_what_its_store_refused`
 - **Cost:** One more write a second while there are payments. A first start reads back 15 minutes, and not one. For a few seconds after a start, payments are stored twice.

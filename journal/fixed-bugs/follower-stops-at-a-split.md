@@ -1,5 +1,7 @@
 # While the archive was down, a follower could not pass a split, or make its first start
 
+Subject: The feed
+
 - **Outcome:** Fixed, except [in a restored cluster](../open-bugs/follower-needs-the-archive-to-begin.md).
 - **Test:** `a_follower_that_has_missed_a_split_needs_no_archive`, which was expected to fail, and the two tests after it.
 - **Cost:** One new call between nodes, in format 26.

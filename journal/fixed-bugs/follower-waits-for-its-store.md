@@ -1,5 +1,7 @@
 # A silent connection, or a long `--keep`, stopped the follower
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_write_that_meets_a_silent_connection_is_made_again_on_a_new_one`, `deleting_lists_little_more_than_is_old_and_keeps_what_was_just_written`
 - **Cost:** A write that takes over a second is made up to three times at once.

@@ -1,5 +1,7 @@
 # After a voter was removed, one damaged or old disk could lose an acked payment
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** The simulator's attacks `dropped-after-shrinking`, `old-after-shrinking` and `dropped-tail-of-two`.
 - **Cost:** In a group of two voters, a dropped replica whose log was ahead of its partner's waits for a vouch that accepts a loss, even if those entries were never committed.

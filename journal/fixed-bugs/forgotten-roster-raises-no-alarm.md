@@ -1,5 +1,7 @@
 # A shard that had forgotten a roster without a quorum raised no alarm
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `the_lost_disk_is_reported_even_if_every_log_has_forgotten_its_roster`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # Replicas were deleted on the word of another history
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_revived_shard_with_a_lower_version_does_not_disturb_the_true_one`, `a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one` and `a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them`. Each failed without the fix.
   So did `a_replica_that_has_stopped_is_kept_through_restarts`.

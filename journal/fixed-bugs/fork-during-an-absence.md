@@ -1,5 +1,7 @@
 # A snapshot could replace a replica that saw a lost history only for a moment
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed in format 27.
 - **Test:** `nor_does_it_replace_an_absent_replica_that_came_back_only_for_a_moment`, in the simulator's `witnessed` tests, with the planted bug `replace-in-doubt`; and `a_replica_with_a_payment_that_its_shard_has_lost_stops_and_keeps_it`, on whole lanes.
 - **Cost:** A replica whose end the lineage cannot place hashes its spool, and may wait for the archive.

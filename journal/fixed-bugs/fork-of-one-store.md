@@ -1,5 +1,7 @@
 # A fork in place of one store was believed, and its files were copied into the true store
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_fork_of_one_store_at_two_nodes_of_three_answers_nothing_and_spoils_no_other_store`, `a_fork_of_one_store_at_every_node_is_believed_only_once_it_has_no_file_of_its_own`
   and `what_was_read_while_a_fork_was_mounted_for_a_moment_is_forgotten`.

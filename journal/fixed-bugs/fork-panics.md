@@ -1,5 +1,7 @@
 # Nodes panicked when two histories of a shard met
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_cut_from_another_history_stops_a_replica_and_not_its_node` and `a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them`. The simulator asserts at every step that no replica stops like this.
 - **Cost:** A replica that has stopped waits for an operator, and its shard has one replica less meanwhile.

@@ -1,5 +1,7 @@
 # A snapshot replaced a replica whose history had parted within one term
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed in format 26, and for [a replica that was already absent](fork-during-an-absence.md) in format 27.
 - **Test:** `a_history_that_parted_within_a_term_neither_replaces_nor_deletes_a_replica`, in the simulator's `witnessed` tests, and the unit tests of `lineage.rs`.
 - **Cost:** One entry when a member falls silent, and one when it is back. Each replica and each checkpoint has up to 16 kB more, and at most as much again for each of eight absent members.

@@ -1,5 +1,7 @@
 # A node on a fork of the archive called acked payments expired
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired`, and `a_store_answers_nothing_before_it_is_confirmed_or_after_another_is_mounted_in_its_place`.
 - **Cost:** A node that restarts while most of the panel is down cannot use the archive until the panel is back. Each call to a directory takes one more `stat`, and every node asks the panel every 10 s.

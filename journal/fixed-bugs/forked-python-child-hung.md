@@ -1,5 +1,7 @@
 # A forked Python child hung for good
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester (a model).
 - **Outcome:** Fixed.
 - **Test:** `test_a_child_can_build_a_payment_though_a_thread_was_building_one_at_the_fork`.

@@ -1,5 +1,7 @@
 # A losing fork's payments counted in shards that the true history had split off
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_has_applied_a_losing_history_serves_no_shard_that_the_winner_split_off`, with the planted bug `share-forked-history`, and
   `a_node_that_has_applied_a_fork_within_a_term_serves_no_new_shard_even_after_a_restart`.

@@ -1,5 +1,7 @@
 # Empty disks founded the same ledger again from a read-only folder
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_founder_does_not_run_while_an_empty_disk_could_get_its_identity_again`, in the cluster's tests.
 - **Cost:** A founder whose folder is read-only, and whose data is elsewhere, does not start until the operator has deleted `data/identity` from the folder.

@@ -1,5 +1,7 @@
 # A stalled shard, or a repair, filled the disks of sound nodes until they exited
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_full_disk_refuses_new_payments_although_the_spool_is_short`, `a_repair_gives_no_replica_to_a_node_whose_disk_is_nearly_full`, and the attack `learner-without-room`.
 - **Cost:** One replica whose disk is below its reserve makes its shard answer `ledger_full`, whatever has filled that disk. A repair waits if its zone has no node with room.

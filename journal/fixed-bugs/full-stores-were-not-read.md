@@ -1,5 +1,7 @@
 # Stores that were full or read-only were not read after a restart
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `full_stores_are_read_for_a_start_and_for_old_statuses`.
 - **Cost:** A node that cannot write to a store lists its probes once a second.

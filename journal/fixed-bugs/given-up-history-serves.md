@@ -1,5 +1,7 @@
 # The holders of a move that had been given up came back and served
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `holders_of_a_move_that_was_given_up_do_not_serve_in_place_of_the_group`, `holders_of_a_move_that_was_given_up_do_not_serve_beside_a_group_that_has_dropped_them` and
   `a_group_that_has_made_more_changes_than_it_gave_up_goes_on_beside_their_holder`.

@@ -1,5 +1,7 @@
 # A payment that was given up can come back if the archive has no trace of that restore
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). A disk of the old cluster cannot join the new one, and its witnesses have retired.
 - **Test:** On real processes, `a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_lost` and `a_payment_that_was_given_up_does_not_come_back_while_its_coin_is_free`.
 

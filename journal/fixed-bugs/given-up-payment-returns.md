@@ -1,5 +1,7 @@
 # A payment that one restore had given up came back with a newer disk
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk` and `a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_lost`, on real nodes,
   and `a_log_that_has_missed_an_era_keeps_only_what_is_archived_wherever_the_replay_is_interrupted`, in the ledger's tests.

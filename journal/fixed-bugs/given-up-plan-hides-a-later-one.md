@@ -1,5 +1,7 @@
 # `--give-up-plan` also hid the later plan that had founded a cluster
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `giving_up_a_plan_hides_no_later_one`.
 - **Cost:** Each run of `plan` leaves a small record at each witness.

@@ -1,5 +1,7 @@
 # In Go and TypeScript, an invoice that was paid before the index's export looked unpaid
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients (a model).
 - **Outcome:** Fixed.
 - **Test:** `TestAWaitSaysThatAnIndexFromAnExportMayLackThePayment`, and `history.test.ts`.

@@ -1,5 +1,7 @@
 # A shop that followed the guide could not recover its takings from its key
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** The guide's examples, `a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot`, `a_shops_token_sees_its_invoices_and_no_other_payments`, `an_invoice_is_taken_once_and_a_request_is_paid_once_and_only_on_its_ledger`, and `the_coins_of_invoice_keys_are_kept_received_and_spent`.
 - **Cost:** `wallet address --invoice` needs the cluster, for the ledger's ID. `receive` reads the coin's parent, which needs the archive if the payment is old.

@@ -1,5 +1,7 @@
 # A leader without the archive kept choosing a successor whose disk hung
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_leader_without_the_archive_passes_over_a_voter_whose_disk_hangs`.
 - **Cost:** None.

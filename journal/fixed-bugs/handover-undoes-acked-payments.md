@@ -1,5 +1,7 @@
 # A handover early in a replay undid acked payments
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `the_first_leader_of_an_era_is_not_ordered_away_until_its_replay_has_judged_the_tail` and `the_first_leader_of_an_era_stays_although_it_is_slow_until_its_replay_has_judged_the_tail`, which both failed before.
   `the_first_leader_of_an_era_hands_over_during_its_replay_if_it_is_unfit_to_lead` covers the exception.

@@ -1,5 +1,7 @@
 # Needless handovers stopped shards during an outage of the archive
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `nobody_is_offered_the_leadership_during_an_outage` and `a_shard_goes_on_after_two_handovers_in_quick_succession`, on bare Raft groups. Both fail without the fix.
 - **Cost:** During an outage, leaderships are not evened out, a slow leader stays unless its node is slower than 500 ms, and shards are not split for their load.

@@ -1,5 +1,7 @@
 # Handovers stopped a shard while the archive could be read but not written
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full`, and `a_trial_writes_a_file_although_it_has_no_new_mark` for real stores.
 - **Cost:** A lane that has lost the archive, or follows a stalled leader, writes one small file a second to each store. On a full archive, a read that shares an exchange with such a trial waits 200 ms for the next.

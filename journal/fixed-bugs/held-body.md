@@ -1,5 +1,7 @@
 # A token acted after it had expired, if its request's body was held back
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_token_that_lapses_before_the_end_of_a_body_does_nothing`, in `api`.
 - **Cost:** One more hash and look-up for each request that is not on a stream, which was not measured.

@@ -1,5 +1,7 @@
 # `history` began at the index's export without saying so
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients (a model), to whom `wallet statement` said "no payments" of a key that had been paid.
 - **Outcome:** Fixed.
 - **Test:** `a_history_never_begins_at_an_export_unasked`. The other SDKs each have a test of what they ask for.

@@ -1,5 +1,7 @@
 # A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_with_64_lost_leaders_doubts_its_tokens_though_its_peers_are_unconfirmed` and `a_view_that_has_missed_64_leaders_is_replaced_by_a_peers_and_casts_no_doubt`, in the directory's tests.
   `an_unconfirmed_peer_disputes_a_token_that_was_lost_with_64_leaders` and `a_peer_that_has_missed_100_leaders_casts_no_doubt_on_a_newer_token`, in the cluster tests.

@@ -1,5 +1,7 @@
 # Clients used up a node's open files
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed, with the other limits of a host.
 - **Tests:** `surroundings`, in the cluster tests, and the unit tests of both `limits` modules.
 - **Cost:** A node refuses to start with under 1,024 files or 40 spare threads.

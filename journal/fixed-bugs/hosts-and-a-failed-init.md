@@ -1,5 +1,7 @@
 # IPv6 hosts gave bad URLs, and a failed `init` could not be repeated
 
+Subject: Operations
+
 ## Hosts, names and locations
 
 With `host = "::1"`, `init` printed `https://::1:7400`, and the node listened on `0.0.0.0` by default. Addresses were joined and split at a colon, and nothing checked the host. Looking at all else that an operator writes showed more of the kind.

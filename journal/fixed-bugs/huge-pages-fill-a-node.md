@@ -1,5 +1,7 @@
 # Huge pages filled a small node after its hoarder had been stopped
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `one_token_cannot_fill_the_ledger_with_small_coins`, unchanged.
 - **Cost:** A node that is within 256 MiB of full takes no new huge pages, which costs [up to 6% of CPU](../decisions/flat-memory.md#what-lost). It measures its memory 40 times a second, and not 4.

@@ -1,5 +1,7 @@
 # The sound nodes ran out of memory when a follower's disk hung
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `an_entry_holds_no_more_memory_than_its_length` in the ledger's tests, and `hung_disk::a_node_whose_log_hangs_stops_and_says_why` on real processes.
 - **Cost:** A node exits when one write to its log has hung for 30 s, so a stall of shared storage that lasts as long restarts every node on it. An entry may be copied once more when it is made.

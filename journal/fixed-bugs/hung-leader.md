@@ -1,5 +1,7 @@
 # A leader whose disk hung stayed leader for good
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** the four tests named `a_leader_whose_disk_hangs_*`, `a_learner_whose_disk_hangs_does_not_keep_voters_from_rejoining`, `claims_end_whatever_ails_a_minority` and `a_slow_leader_that_its_shard_needs_does_not_step_down_again_and_again`, in the simulator.
 - **Cost:** A leader whose disk stalls for 1.5 s now causes one election, even if its shard cannot commit without that disk.

@@ -1,5 +1,7 @@
 # A hung mount of the archive silently stopped the feed
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `calls_to_a_mount_that_hangs_leave_threads_for_other_work`.
 - **Cost:** At most 48 calls to one directory are under way at a time.

@@ -1,5 +1,7 @@
 # One store that hung kept a witness from looking in the other
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `looks_that_hang_in_one_store_leave_the_other_its_say`, in the witness. We did not stage it on real processes.
 - **Cost:** A witness makes up to 64 looks at once in each store, and further ones wait for as long as the node does.

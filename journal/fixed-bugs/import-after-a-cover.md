@@ -1,5 +1,7 @@
 # After `restore --cover`, an import minted the covered rows again
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_row_that_the_cover_has_made_is_not_minted_again`.
 - **Since:** [`--cover` is gone](../decisions/no-cover.md), with `GetCover` and their tests. `a_covered_ledger_opens_balances_and_guards_its_refunds_through_another_restore` tests the covers that exist.

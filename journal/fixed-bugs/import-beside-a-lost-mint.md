@@ -1,5 +1,7 @@
 # After a restore, two versions of a file could both be minted
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_lost_mint_cannot_be_sent_again_once_another_version_is_minted`.
 - **Cost:** While the present rung lies in a restore's hole, an import that has rows to mint waits for the next, up to five minutes. Without the old witnesses, a hole lasts two hours by default.

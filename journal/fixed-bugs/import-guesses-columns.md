@@ -1,5 +1,7 @@
 # `import` guessed at files that can be read in two ways
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_could_be_misread_is_refused` and `a_total_settles_whether_two_cells_are_one_number`.
 - **Cost:** A header such as `owner,cents` is refused, which the manual never allowed. A file with commas whose amounts are followed by a column of short numbers needs `--expect-total`.

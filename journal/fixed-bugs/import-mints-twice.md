@@ -1,5 +1,7 @@
 # `import` minted rows twice if the file changed or was reordered
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_row_is_minted_once_whatever_its_place_and_its_neighbours`, and the model in `runs_that_overlap_and_are_killed_and_repeated_late_mint_everything_once`.
 - **Cost:** An import makes 16 times as many payments, and holds all rows in memory. On a busy machine, 200,000 rows took 8.8 s and not 3.1 s. It first reads the ledger's whole feed, which needs the `feed` scope, takes up to 5 s on a new ledger, and grows with the ledger's history.

@@ -1,5 +1,7 @@
 # `import --set GROSSKUNDEN` minted the rows of `Großkunden` again
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_name_whose_capitals_or_accents_are_other_characters_mints_nothing` and `spellings_need_not_match_letter_by_letter`.
 - **Cost:** A search tries up to 2^27 spellings in each of up to six passes, where it tried 2^24 once.

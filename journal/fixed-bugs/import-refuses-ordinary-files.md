@@ -1,5 +1,7 @@
 # `import` refused files as spreadsheets save them
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** Those in `import/table.rs` and `import/amount.rs`, and `a_spreadsheets_file_is_minted_only_if_it_has_the_expected_total`.
 - **Cost:** The file is held in memory while it is read: 157 MB at the peak for a million rows, and not 76 MB. Checking them takes about 1 s of CPU, as before.

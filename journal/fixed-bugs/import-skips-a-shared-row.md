@@ -1,5 +1,7 @@
 # `import` left out a row that another file also had, and reported success
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set`.
 - **Cost:** Every import needs `--set`.

@@ -1,5 +1,7 @@
 # `import` takes another file for a repeat if it has every row that has been imported
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole`.
 - **Cost:** Every import needs `--set NAME`, so a command line without it now fails, and says what to add.

@@ -1,5 +1,7 @@
 # After a restore, the index first said that a lost payment settles an invoice
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `lost_payments_leave_the_index_and_count_once_when_they_are_sent_again`.
 - **Cost:** `Access` has a new field. A new index of a restored ledger answers 503 until it has read the earlier epochs.

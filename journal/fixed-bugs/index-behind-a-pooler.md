@@ -1,5 +1,7 @@
 # Through PgBouncer's transaction mode, the index started and answered only 503
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_pooler_of_transactions_is_refused`.
 - **Cost:** One more connection at the start.

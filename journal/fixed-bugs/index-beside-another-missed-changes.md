@@ -1,5 +1,7 @@
 # An index that was built beside another missed changes of webhooks for an hour
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed. It follows within about 5 s, during which it may still send to a removed URL.
 - **Test:** `an_index_takes_up_the_changes_that_are_made_at_another_beside_it`.

@@ -1,5 +1,7 @@
 # The index took a database that it could not inspect for a dead one
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of growth (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_server_that_cannot_be_inspected_is_not_taken_for_dead`.

@@ -1,5 +1,7 @@
 # The index hung after a failover from a frozen PostgreSQL server, and never tried a second host or address
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `the_index_leaves_a_frozen_server_for_the_second_host_of_its_url`, `a_url_with_several_hosts_is_one_database` and `a_silent_address_leaves_time_for_the_next`.
 - **Cost:** A statement that waits opens one more connection every 5 s.

@@ -1,5 +1,7 @@
 # The index hung at its start, with two schemas or beside one hung database
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `two_schemas_of_one_database_are_made_at_once` and `the_index_starts_beside_a_database_whose_tables_are_locked`.
 - **Cost:** None.

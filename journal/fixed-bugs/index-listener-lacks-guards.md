@@ -1,5 +1,7 @@
 # The index's listener lacked the guards of a node's
 
+Subject: The index and webhooks
+
 - **Found by:** independent testers of access and of the connectors (models).
 - **Outcome:** Fixed.
 - **Test:** `anonymous_connections_beyond_a_nodes_limit_are_closed` and `a_renewed_certificate_is_shown_without_a_restart`.

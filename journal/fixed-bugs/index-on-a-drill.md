@@ -1,5 +1,7 @@
 # The index did not work on a drill
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_drills_own_payments_pass_its_audit`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # After a restart of the primary, the index went on reading from its standby
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `nothing_is_read_from_a_standby_that_a_url_names_beside_its_primary`.

@@ -1,5 +1,7 @@
 # An index of 1.0.0 with very many webhooks could not be upgraded
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `the_tables_of_the_release_are_upgraded_however_long_that_takes`.

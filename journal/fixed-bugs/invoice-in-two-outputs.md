@@ -1,5 +1,7 @@
 # An invoice that was paid in two outputs could not be received
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `an_invoice_that_is_paid_in_two_outputs_is_taken_once`.

@@ -1,5 +1,7 @@
 # Just after a rotation, a command was told the old issuer, and the guide's test failed now and then
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_rotation_is_reported_as_finished_once_every_endpoint_knows_of_it`.
 - **Cost:** `proposal submit` of a rotation takes up to 10 s longer if an endpoint is silent.

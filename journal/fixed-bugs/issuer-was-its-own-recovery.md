@@ -1,5 +1,7 @@
 # The admin's folder was enough to take a ledger for good
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed for new ledgers on several machines.
 - **Test:** `recovery_owner` in the cluster tests of disasters.
 - **Cost:** Format 26. There is one more key to keep, and if it is lost the issuer can never be replaced.

@@ -1,5 +1,7 @@
 # A node that could not write its data directory took a new ID at every start
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_cannot_write_its_data_directory_takes_no_id` and `a_node_that_fails_after_its_join_gets_the_same_id_again`, in the cluster's tests.
 - **Cost:** One more small file, `join-token`, which exists only until the node has started.

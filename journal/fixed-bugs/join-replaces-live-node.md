@@ -1,5 +1,7 @@
 # A join replaced a node that was up, or that a shard needed
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_join_does_not_replace_a_node_that_is_up`, `an_empty_disk_replaces_no_node_that_a_shard_needs` and `removing_the_stand_ins_lets_the_true_disks_return`
   in the directory's tests, and `a_node_does_not_join_from_a_data_directory_that_is_in_use` in the cluster's.

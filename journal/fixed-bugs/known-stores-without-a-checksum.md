@@ -1,5 +1,7 @@
 # Damage to `archive-checked` went unnoticed if it left the file well formed
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `every_flipped_bit_is_noticed_and_a_file_without_a_checksum_opens`
 - **Cost:** None.

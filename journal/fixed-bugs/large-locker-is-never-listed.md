@@ -1,5 +1,7 @@
 # With many webhooks, a lost database got none back
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_large_locker_is_listed_whole`. Webhooks now come back from [a log](../decisions/log-of-webhooks.md), with no listing.

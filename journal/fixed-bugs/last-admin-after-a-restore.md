@@ -1,5 +1,7 @@
 # After a restore, the last working admin's token could be revoked
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `an_admin_that_only_the_archive_knows_to_be_revoked_does_not_make_up_for_the_last_one`, in the cluster tests.
 - **Cost:** After a restore, the lost revocations of admins that never expire must be repeated before any other such admin can be revoked. The refusal names the one to revoke first.

@@ -1,5 +1,7 @@
 # The last working admin's token could be revoked
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `an_admin_that_expires_does_not_make_up_for_the_last_lasting_one`, in the directory's tests.
 - **Cost:** A cluster always keeps one admin's token that never expires. An operator can no longer use only tokens that expire.

@@ -1,5 +1,7 @@
 # Nothing notices if every store loses the last second's marks
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No store holds the only copy of a mark. If two witnesses go back as well, it is [the case in which everything does](../limits/everything-goes-back.md).
 - **Test:** On real processes, `old_nodes_and_one_old_witness_refuse_beside_an_earlier_copy_of_the_marks`.
 

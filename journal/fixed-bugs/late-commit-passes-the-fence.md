@@ -1,5 +1,7 @@
 # A very late Commit from a validator whose clock was ahead used a claim that a restore had lost
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** In the ledger's tests, `a_commit_that_rests_on_a_forgotten_claim_is_refused_although_its_validators_clock_is_ahead` and `a_fence_token_outlasts_a_restart_but_neither_another_fence_nor_the_homes_own_restore`.
   In the validator's, `a_fence_token_is_sent_only_with_claims_that_were_asked_for_after_it_was_learnt`.

@@ -1,5 +1,7 @@
 # A late copy of a request deleted a confirmed webhook, or gave it a secret that nobody knew
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `late_copies_of_the_sdks_requests_undo_nothing`, and one in each of the other SDKs.
 - **Cost:** An SDK makes two requests for each change, and changes for one owner at the same time take turns.

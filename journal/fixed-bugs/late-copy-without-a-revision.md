@@ -1,5 +1,7 @@
 # A late request without a revision stopped a webhook's deliveries
 
+Subject: The index and webhooks
+
 - **Found by:** a reviewer (a model) of [the fix for the SDKs](late-copy-undoes-a-webhook.md).
 - **Outcome:** Fixed for the two cases that lost deliveries.
 - **Test:** `late_copies_of_requests_without_a_revision_stop_no_delivery`.

@@ -1,5 +1,7 @@
 # A Settle that arrived during a replay could get its own payment rejected
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_late_settle_during_a_replay_does_not_name_the_backups_holder_as_the_spender`, in the ledger's tests.
 - **Cost:** None, but for one more read at the home when such a coin is offered again.

@@ -1,5 +1,7 @@
 # A vouch that was carried out late covered a process that nobody had vouched for
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_vouch_that_is_carried_out_late_does_not_cover_a_later_start`, `a_vouch_needs_no_directory_and_ends_with_the_process`, `a_vouch_here_takes_no_nodes_from_the_environment`, and the attack `lingering-vouch` with the planted bug `vouch-for-any-start`.
 - **Cost:** A vouch takes two requests. `POST /v1/admin/vouch` takes `starts` in place of `node`, and the wire version is 19.

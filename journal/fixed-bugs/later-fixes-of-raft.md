@@ -1,5 +1,7 @@
 # `raft` 0.7 lacks two later fixes
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Both are guarded against in `multiraft/src/raft_node.rs`. Neither could give a wrong answer.
 - **Tests:** `raft_node/tests.rs`. Each also shows the fault without its guard, and so will say when an upgrade has made that needless.
 

@@ -1,5 +1,7 @@
 # One payment from a shard that is ahead made its home refuse others
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_parent_from_a_shard_that_is_ahead_holds_up_no_other_payment` and `a_child_of_such_a_parent_waits_until_one_clock_of_its_home_is_near_enough`.
 - **Cost:** The coins of a shard that is over four minutes ahead can be spent only by payments whose home it is, until true time is near or an operator raises `max_lifetime_s`.

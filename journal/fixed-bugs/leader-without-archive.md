@@ -1,5 +1,7 @@
 # A leader that could not reach the archive kept its shard
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_leader_without_the_archive_hands_over_to_a_voter_that_has_it`, on bare Raft groups. It fails without the fix.
 - **Cost:** One byte in each envelope. A lane tries the archive once a second while its last round has failed, or while it follows a leader that is stalled.

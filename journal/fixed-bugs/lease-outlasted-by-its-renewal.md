@@ -1,5 +1,7 @@
 # Revoking tokens could stop a cluster for good
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `revocations_that_no_shard_has_logged_do_not_outlast_the_lease`.
 - **Cost:** A node keeps a second set of the revoked clients, and copies the first once a second.

@@ -1,5 +1,7 @@
 # The stores that a restore left behind still counted as originals
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `nothing_is_dropped_into_the_stores_that_a_restore_has_left_behind`.
 - **Cost:** Two more reads when a node first uses a store.

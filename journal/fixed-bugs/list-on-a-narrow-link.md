@@ -1,5 +1,7 @@
 # Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `TestABatchThatTheLinkCannotCarryInTimeGoesInPieces`, and its twin in TypeScript.
 - **Cost:** After a silent node, a list takes a few more round trips. On a narrow link, its first 4 s are wasted.

@@ -1,5 +1,7 @@
 # Three listings were taken to be sorted
 
+Subject: The archive
+
 - **Found by:** an independent tester (a model), with a bucket that lists in another order. `init` accepts such a store.
 - **Outcome:** Fixed.
 - **Test:** `deleting_finds_every_old_file_in_one_listing_and_keeps_what_was_just_written`.

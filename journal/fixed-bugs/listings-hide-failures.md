@@ -1,5 +1,7 @@
 # A listing passed off a failure as absence
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_cannot_be_looked_at_is_listed_and_fails_when_it_is_read`, `a_listing_that_is_not_found_has_failed`
 - **Cost:** None known. A bucket that does not exist may now be called unreadable, and not missing.

@@ -1,5 +1,7 @@
 # A list of one asset could be minted as another, and two other faults of assets
 
+Subject: Assets, issuers and imports
+
 - **Found by:** a tester (a model) who had written none of them.
 - **Outcome:** Fixed. No release had them. No node gave a wrong answer.
 - **Test:** See the table.

@@ -1,5 +1,7 @@
 # A dump that was loaded after the index's start revived a removed webhook
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_dump_that_is_loaded_after_the_start_revives_no_removed_webhook` and `a_dump_of_deabbc1e_is_imported_unless_its_webhook_was_removed_after_its_start`.

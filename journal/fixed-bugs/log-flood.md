@@ -1,5 +1,7 @@
 # A stranger flooded a node's log
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `acknowledgements_of_pings_that_were_never_sent_are_not_logged`, in the cluster tests.
 - **Cost:** The libraries for HTTP and TLS log nothing unless `log_level` names them, as in `info,h2=debug`.

@@ -1,5 +1,7 @@
 # A process exits as superseded, although it has no running rival
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_start_without_a_rival_does_not_exit`, which failed before.
 - **Cost:** While a learner is silent, a start outranks a twin once before it gives way, as it does while a voter is.

@@ -1,5 +1,7 @@
 # After a long wait, a rebooted voter could not make up for a store that was down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_voter_that_is_back_after_a_long_wait_makes_up_for_a_store`.
 - **Cost:** A leader may hold one more unreleased entry for each new start of a voter.

@@ -1,5 +1,7 @@
 # Look-ups blamed a sound archive
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_is_cut_from_a_leader_reads_its_payments_back` and `slow_stores_delay_an_old_status_and_do_not_refuse_it`.
 - **Cost:** A read-back beside a silent leader takes half a second more. Stores that were slow and then hang are given up after as much as 30 s, and not 2.5 s.

@@ -1,5 +1,7 @@
 # With five replicas and a zone down, a lossy node kept leading
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `voters_that_are_down_make_nobody_with_one_bad_partner_complain`, in the mesh.
 - **Cost:** None. With three replicas the rule is the same as before.

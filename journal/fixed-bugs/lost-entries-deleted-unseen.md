@@ -1,5 +1,7 @@
 # After a loss had been accepted, a holder that came back late deleted the lost entries
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries`, `a_replica_that_was_dropped_long_after_the_loss_keeps_the_lost_entries`, `a_snapshot_does_not_replace_the_lost_entries`,
   `a_new_replica_on_the_same_node_does_not_replace_the_lost_entries` and `former_members_keep_what_they_accepted_before_they_stopped`.

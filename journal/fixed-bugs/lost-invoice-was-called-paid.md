@@ -1,5 +1,7 @@
 # After a restore, the wallet went by payments that were lost
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model). The developers had noted the fault in `history`.
 - **Outcome:** Fixed.
 - **Test:** `the_payment_that_replaces_a_lost_one_is_not_to_be_refunded`, and for `history`, `no_copy_makes_a_refund_again_while_a_lost_one_can_return`.

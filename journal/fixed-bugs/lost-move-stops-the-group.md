@@ -1,5 +1,7 @@
 # The holder of a move that was given up stopped the shard
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_lone_holder_of_a_move_that_was_given_up_does_not_stop_the_group`.
 - **Cost:** After `vouch --accept-loss`, a shard's membership has a version above 100,000, and later replicas have serials to match. The same log now gives another state, so the formats have changed.

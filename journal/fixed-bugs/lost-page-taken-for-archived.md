@@ -1,5 +1,7 @@
 # A page that a running leader lost was taken for archived
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `so_is_one_that_goes_missing_while_the_node_runs_whether_or_not_a_checkpoint_names_it`
 - **Cost:** The node stops, as it does for a damaged page.

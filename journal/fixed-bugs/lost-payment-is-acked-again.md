@@ -1,5 +1,7 @@
 # A payment that its home had lost was acked again, and did not exist
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_payment_that_its_home_has_lost_is_acked_again_only_if_its_home_accepts_it_again`, on real nodes. In the ledger's tests, `a_settled_claim_does_not_show_that_its_payment_is_accepted`.
 - **Cost:** A resubmission of an accepted payment takes a look-up in the history of each shard that it needs, and may take one more read at its home. While the home is down it gets a retry.

@@ -1,5 +1,7 @@
 # A request that was lost just after its shard had been slow was never sent again
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_request_that_is_lost_after_a_slow_write_is_sent_again_though_nothing_else_is_answered`, in the validator's tests.
 - **Cost:** A slow shard that has given no reply for 2 s is sent copies of what it owes, as any other silent shard is.

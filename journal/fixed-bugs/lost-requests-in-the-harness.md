@@ -1,5 +1,7 @@
 # A load that ran out of coins dropped its open requests from the record
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** `hot::a_load_that_runs_out_of_coins_reports_only_that`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A rotation's file was never restored, so a restore could revive a stolen key
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_rotation_that_the_stores_lose_or_damage_is_written_again`
 - **Cost:** In each round of comparing, the directory's members read one small file for each rotation from each store.

@@ -1,5 +1,7 @@
 # A segment of an ended epoch that every store had lost raised no alarm
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `the_scrub_reports_any_segment_of_an_ended_epoch_that_every_store_has_lost_until_it_is_back`
 - **Cost:** Two more reads for each old stream in each pass of the scrub.

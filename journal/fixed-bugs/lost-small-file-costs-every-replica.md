@@ -1,5 +1,7 @@
 # A small file that was lost whole cost a node all its replicas
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `a_lost_file_that_belongs_to_no_replica_costs_no_vote` and the three tests that follow it in `salvage.rs`. The cluster test `every_node_may_lose_its_small_files_at_once_and_then_their_spares` covers the identity and the place.
 - **Cost:** Storage format 15, and version 11 of the data directory. Saving a small file takes four syncs and not two. That happens for a doubt, for a change to the history's runs, and for a group's first checkpoint, but never for a write of the log.

@@ -1,5 +1,7 @@
 # After the directory had gone back twice, a lost view could bring back a revoked token
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_back_twice`, in the directory's tests. `a_node_that_takes_a_lost_view_keeps_its_revocations` and
   `a_node_with_a_lost_view_learns_of_revocations_from_a_peer_whose_view_it_does_not_take`, in the cluster tests. `a_node_takes_a_peers_view_that_has_passed_its_own` guards the rule that was narrowed.

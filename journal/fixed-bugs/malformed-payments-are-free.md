@@ -1,5 +1,7 @@
 # Malformed payments were not charged to a rate limit
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `malformed_requests_are_charged_on_every_kind_of_route`
 - **Cost:** A call copies its token once. A stream does so only when it opens.

@@ -1,5 +1,7 @@
 # A damaged `archive.json` was never repaired, and stopped all archiving
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_damaged_manifest_is_repaired_from_the_other_store`
 - **Cost:** The store gets a new identity, so it counts as replaced. It is compared before it is read again.

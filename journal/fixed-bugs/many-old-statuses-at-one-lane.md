@@ -1,5 +1,7 @@
 # A client with about 31,000 old statuses waiting at one lane was refused more
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_client_with_ten_http_batches_is_refused_no_old_status`, `ten_full_batches_are_answered_in_seconds_from_a_store_that_is_40_ms_away`, `a_client_with_three_full_streams_is_refused_no_old_status` and `look_ups_wait_while_all_of_a_clients_streams_together_have_too_many`.
 - **Cost:** A lane may hold eight times as many queries for the archive. A client with 65,536 unanswered look-ups on its streams has its next batch of look-ups delayed, with the payments in it and behind it.

@@ -1,5 +1,7 @@
 # With many shards and a slow store, no old record could be read
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `the_first_look_up_among_a_thousand_streams_takes_a_few_requests`.
 - **Cost:** None.

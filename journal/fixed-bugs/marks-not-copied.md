@@ -1,5 +1,7 @@
 # A store that replaced another was believed without the marks of dead nodes
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_replaces_another_has_the_marks_of_dead_nodes_before_it_is_believed`, in the archive's tests.
 - **Cost:** Before it believes a new store, each node reads every node's marks from each store once. No format changes.

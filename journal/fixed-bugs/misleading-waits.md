@@ -1,5 +1,7 @@
 # Two alarms misled about a wait
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `witnesses_are_not_blamed_for_a_follower_that_is_cut_from_leaders_which_commit` and `the_time_to_catch_up_includes_the_doubt_of_a_long_gap`, in the directory's tests.
 - **Cost:** None.

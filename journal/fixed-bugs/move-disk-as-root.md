@@ -1,5 +1,7 @@
 # `move-disk` run as root left a file that the node could not use
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `move_disk_leaves_a_running_node_alone_and_its_files_to_their_owner`, in the cluster's tests. It checks the owner only when it runs as root.
 - **Cost:** None.

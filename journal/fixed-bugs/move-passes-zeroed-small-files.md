@@ -1,5 +1,7 @@
 # `move-archive` passed copies whose small files were zeros
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_move_is_refused_while_the_copies_have_zeros_for_a_small_file`.
 - **Cost:** A move makes one more read for each stream, note and witness.

@@ -1,5 +1,7 @@
 # `move-archive` passed a copy that was filled with zeros
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_move_is_refused_while_only_the_old_stores_have_a_file_sound`.
 - **Cost:** For each store that it leaves, the command reads one copy of the whole archive, 16 files at a time, while the nodes are stopped.

@@ -1,5 +1,7 @@
 # `move-archive` passed an incomplete copy, and old stores that it had not told
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_move_is_refused_while_a_copy_is_cut_short_or_the_old_stores_are_not_mounted`
 - **Cost:** A move that keeps one store now lists every file too. No node archives while the whole panel is silent.

@@ -1,5 +1,7 @@
 # A new leader accepted payments on a full disk
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_new_leader_on_a_full_disk_refuses_payments_before_its_first_tick`, `a_shard_that_is_split_from_one_on_a_full_disk_refuses_payments_before_its_first_tick` and
   `a_new_leader_refuses_payments_from_the_start_if_a_followers_disk_is_full`, which all failed before. `the_full_disk_of_a_former_member_stops_no_payments` covers a side effect of the fix.

@@ -1,5 +1,7 @@
 # A node with a new peer address was shown as up, and nobody could reach it
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Tests:** `new_addresses`, in the cluster tests.
 - **Cost:** Each node makes one more handshake every 2 s, and one for each partner that it cannot reach.

@@ -1,5 +1,7 @@
 # A new shard added coins for a moment although a follower's memory was full
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full` in the simulator, which failed before.
   `a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split` failed until [the second fix](#the-second-fix).

@@ -1,5 +1,7 @@
 # Under load, a sound replacement store was called a fork
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `an_upload_that_has_reached_only_the_new_store_so_far_is_no_sign_of_a_fork`
 - **Cost:** The alarm about a real fork comes 15 s later. The store is not read meanwhile.

@@ -1,5 +1,7 @@
 # A replacement store passed its comparison with segments missing
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_new_store_does_not_pass_while_it_lacks_a_file_that_the_other_fails_to_read`
 - **Cost:** One file that is damaged in every store keeps a new store from passing, until an operator restores or removes it.

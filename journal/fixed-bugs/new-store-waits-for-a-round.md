@@ -1,5 +1,7 @@
 # A store that had been replaced went unread until the next regular comparison
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_was_replaced_is_believed_without_waiting_for_the_regular_comparison`, on real nodes.
 - **Cost:** While a new store is being compared, a node's regular comparison may list the stores at the same time.

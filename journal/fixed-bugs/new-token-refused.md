@@ -1,5 +1,7 @@
 # A token that had just been issued got a final 401
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_token_that_has_just_been_issued_is_not_refused_for_good`.
 - **Cost:** An issued token now ends with the time of its issuing. A wrong token in that form gets 503 and not 401 while that time is within 30 s, or while the node cannot confirm its credentials.

@@ -1,5 +1,7 @@
 # A witness that was added to mend an uneven trio formed a new trio
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_new_witness_evens_out_a_trio_before_it_forms_another`, in the directory's tests.
 - **Cost:** None.

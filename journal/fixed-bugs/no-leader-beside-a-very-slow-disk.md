@@ -1,5 +1,7 @@
 # A shard could stay without a leader if its majority needed a disk that takes seconds to sync
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_leader_is_elected_when_the_majority_includes_a_disk_that_takes_seconds` in the simulator.
 - **Cost:** One new message between nodes, which a voter sends at each tick while its vote waits for its disk.

@@ -1,5 +1,7 @@
 # After an accepted loss, a node that had stayed up rejected an accepted payment
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_outlives_an_accepted_loss_does_not_reject_a_new_spend_of_the_lost_payments_coin`, on real nodes. Without the fix, it is told `spent_or_missing`.
 - **Cost:** A node checks the signatures of rivals for a spent coin again after each second, until the shard has refused one of them. We did not measure that. No format has changed.

@@ -1,5 +1,7 @@
 # A node with a lossy or narrow link kept leading
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed. At 3 Mbit/s or less, [the first moments can still cost over 10 s](../open-bugs/claims-queue-on-narrow-links.md#one-narrow-node).
 - **Found by:** two independent testers of the core (models).
 - **Test:** `a_node_with_a_narrow_link_gives_way` on real processes, `a_leader_with_a_bad_link_steps_down_if_its_handover_fails` in the simulator, and `a_node_finds_its_link_bad_while_that_is_full` in the mesh.

@@ -1,5 +1,7 @@
 # Nodes dropped payments into clones of every store, although the witnesses had the true ones
 
+Subject: The archive
+
 - **Outcome:** Fixed, in format 26. [Witnesses on the clones too](../limits/clones-of-every-store.md) remain.
 - **Test:** `nothing_is_dropped_into_clones_of_both_stores`, which was expected to fail.
 - **Cost:** Every 10 s, each node dials about three witnesses for each store, and each of those makes one read. A node's first upload waits for one witness's answer. Uploads stop if the witnesses that answer have copies of every store.

@@ -1,5 +1,7 @@
 # No node repaired a damaged note, or the idle mark of a busy shard
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_damaged_note_or_idle_mark_of_the_present_epoch_is_repaired_and_an_absent_one_is_left_to_its_writers`.
 - **Cost:** Each pass over the side files also reads every note and idle mark. Its pause grows to match, so passes are rarer in a large cluster.

@@ -1,5 +1,7 @@
 # Peers that object in turn prolong the wait for a store without limit
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No answer waits for a store to be confirmed.
 - **Test:** On real processes, `a_peer_that_objects_to_the_stores_for_a_moment_and_falls_silent_holds_up_no_payment` and `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores`.
 

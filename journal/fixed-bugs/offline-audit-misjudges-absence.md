@@ -1,5 +1,7 @@
 # `audit --offline` missed an absent sealed file, and failed amid a split
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_offline_audit_finds_a_sealed_file_that_is_damaged_or_absent_in_one_store`. The wait for a split has no test of its own.
 - **Cost:** The audit holds the names of an epoch's sealed files, and takes 20 s longer to report a lost split.

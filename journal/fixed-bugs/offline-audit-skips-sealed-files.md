@@ -1,5 +1,7 @@
 # `audit --offline` passed with every sealed file zeroed
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_offline_audit_finds_a_sealed_file_that_is_damaged_or_absent_in_one_store`
 - **Cost:** With two stores it reads each segment three times, and not once.

@@ -1,5 +1,7 @@
 # One witness on an old disk and one on an empty disk can hide a payment
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `an_old_disk_and_an_empty_one_hide_nothing`, in the simulator's `witnessed` tests, and the planted bug `count-old-beside-empty`.
 - **Cost:** If one witness loses its disk and another restarts before the next roster is logged, as in a power cut that destroys a disk, the groups refuse until `tollgate witness abandon`.

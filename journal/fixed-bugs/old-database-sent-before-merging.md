@@ -1,5 +1,7 @@
 # An old database sent webhooks to removed URLs, and signed with replaced secrets
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `an_old_database_sends_nothing_until_it_has_read_the_copy`.

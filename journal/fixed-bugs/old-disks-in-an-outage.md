@@ -1,5 +1,7 @@
 # Disks that went back to a moment in an outage of the archive could spend coins twice
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed`, `a_shard_that_lacks_a_voter_and_a_store_waits_for_either` and `a_shard_that_lacks_a_voter_in_an_outage_refuses_until_the_archive_is_back`.
 - **Cost:** Answers wait for the slowest voter, or for the archive. A shard that lacks a voter stops while a store is down, and one with a new leader while all are. See [the price](../decisions/held-answers.md#the-price).

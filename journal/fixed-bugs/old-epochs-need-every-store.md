@@ -1,5 +1,7 @@
 # After a restore or an upgrade, one store's outage stopped every new reader of the feed
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_follower_goes_on_in_a_restored_cluster_with_one_store_down`
 - **Cost:** One more small read for each segment of a past epoch that the feed opens.

@@ -1,5 +1,7 @@
 # A majority on old disks spent coins twice
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_majority_on_old_disks_refuses_until_the_newest_are_back`, `with_old_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`,
   `a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit`, `a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term`,

@@ -1,5 +1,7 @@
 # One node of 1.0.0 made the wallet repeat a covered refund
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the newest fixes (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_lacks_the_call_does_not_rule_out_a_cover`.

@@ -1,5 +1,7 @@
 # Nodes of 657d967a acked payments after "The upgrade is finished", and those coins were spent again
 
+Subject: Upgrades
+
 - **Outcome:** Fixed.
 - **Test:** `an_upgrade_waits_for_silent_nodes_until_they_have_left` and `an_upgrade_is_refused_and_can_be_cancelled_if_the_logs_have_payments_beyond_its_proof`.
 - **Cost:** The command now finishes only once most voters of each shard have started with this build, unless their folders lie beside `admin`. Each reads its old log once. This build keeps a small reader of that log.

@@ -1,5 +1,7 @@
 # Behind a backlog of old statuses, every answer came after its client had given up
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_backlog_ends_although_its_callers_give_up_and_ask_again`.
 - **Cost:** None.

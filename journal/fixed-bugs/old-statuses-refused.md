@@ -1,5 +1,7 @@
 # Statuses of old payments were refused above 2,000 a second
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_burst_of_old_statuses_is_delayed_and_none_is_refused`, and `reads_that_wait_for_an_archive_which_hangs_are_soon_given_up`.
 - **Cost:** A request about an old payment may outlast the usual deadline. A lane holds up to 65,536 of them, and not 4,096. A client that has about 31,000 waiting at one lane is still refused, to bound memory.

@@ -1,5 +1,7 @@
 # A member of the directory on an old disk could confirm a revoked token
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` and `nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive`, in the cluster tests.
 - **Cost:** While a member of the directory and a store of the archive are both down, `credential revoke` takes effect but reports that it is not yet saved. While a member and every store are down, a restart of the node or of another member

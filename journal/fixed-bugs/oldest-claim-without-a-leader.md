@@ -1,5 +1,7 @@
 # `tollgate_oldest_claim_seconds` read 0 for a shard without a leader
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_without_a_leader_reports_the_age_of_its_claims` in the simulator.
 - **Cost:** A node that is cut off from its shard can report the age of a claim that the others have ended. It cannot tell that from a shard without a majority.

@@ -1,5 +1,7 @@
 # After an outage, one wrong clock kept a shard from catching up
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage`. `two_zones_that_start_with_their_clocks_ahead_are_not_followed` guards against the opposite mistake.
 - **Cost:** The directory's updates are up to nine bytes longer (wire version 19). If every clock but one is ahead, and one of them is in the right clock's zone, that clock no longer holds ledger time back.

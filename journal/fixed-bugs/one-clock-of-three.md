@@ -1,5 +1,7 @@
 # A clock that no other node could outvote kept a shard from catching up
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage` in the simulator, on three nodes and on six.
 - **Cost:** Eight bytes in each reply of a witness.

@@ -1,5 +1,7 @@
 # A leader took one cut link for the whole truth
 
+Subject: Witnesses
+
 - **Outcome:** Fixed, once the cluster uses format 26.
 - **Test:** `a_roster_names_a_start_that_only_followers_have_seen` and `a_node_that_is_cut_from_the_directorys_leader_is_up_and_gets_its_answers`.
 - **Cost:** Two new messages.

@@ -1,5 +1,7 @@
 # One database that took no writes stopped the index for every owner
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_database_that_takes_no_writes_holds_back_no_other`.
 - **Cost:** A database that has failed reads the feed by itself until it has caught up.

@@ -1,5 +1,7 @@
 # After one voter's reboot while every store is down, a shard answers nothing
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A replica's start does not touch the archive.
 - **Test:** On real processes, the scenario `store-and-node`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `reboots-in-outage`.
 

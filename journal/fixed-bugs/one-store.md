@@ -1,5 +1,7 @@
 # One lost file of the archive lost acked payments
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `either_store_may_lose_every_file_and_is_filled_again_from_the_other` and `init_refuses_a_single_store_unless_it_is_said_to_be_replicated` on real nodes;
   `what_either_store_has_lost_is_read_from_the_other_and_found_by_comparing_listings` and `a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_one` in the archive's tests; the simulator's fault `LostArchivedFiles`.

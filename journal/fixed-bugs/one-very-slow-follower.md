@@ -1,5 +1,7 @@
 # A shard had no leader for 17 s, since its majority included one very slow follower
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `claims_end_when_a_majority_includes_one_very_slow_follower` and `claims_end_when_a_node_dies_among_starved_ones` in the simulator, and the scenario `slow-survivor`. `patience_with_a_slow_follower_does_not_keep_a_deaf_leader_in_office` guards the fix.
 - **Cost:** For 10 s after a member has been silent for 0.25 to 3 s, a leader that loses its majority takes up to 3.5 s to step down, where it took up to 1.4 s. A starved follower stands for election sooner, perhaps needlessly.

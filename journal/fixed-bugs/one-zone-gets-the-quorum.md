@@ -1,5 +1,7 @@
 # One zone could come to hold a quorum of a shard's witnesses
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `no_stand_in_gives_its_zone_a_quorum` in the simulator, and in the directory `no_removal_or_replacement_gives_one_zone_a_quorum` and the two after it.
 - **Cost:** In three zones, a spare covers only its own zone. With one spare, two witnesses of the other zones that die in turn now stop their shards until one is back or both are abandoned.

@@ -1,5 +1,7 @@
 # A claim never ended if its shard's leader could not reach the home
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `a_claim_ends_although_its_leader_cannot_reach_the_home` and `claims_end_whatever_ails_a_minority` in the simulator, and `a_release_is_logged_only_if_its_ticket_is_on_the_claim_or_on_its_way`.
 - **Cost:** Each follower sends one Abort a second for each ticket on a claim that it has seen for 5 s. On very slow disks that can abort a live attempt, which the leader would have given a little longer.

@@ -1,5 +1,7 @@
 # The only store that answered could go back in time together with one voter
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_reverted_leader_releases_no_rival_by_a_store_that_has_gone_back_too` and `a_reverted_leader_answers_no_stale_read_by_a_store_that_has_gone_back_too`, on bare Raft groups. Both failed without the fix.
 - **Cost:** While a store is down, [an election that overwrites an entry stops a shard](overwritten-with-a-store-down.md), and a read waits for every voter. The first round after that store is back waits for one sync of the leader's log.

@@ -1,5 +1,7 @@
 # Beside 400 open orders, Go's and TypeScript's wait for a paid invoice timed out
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `sdk/go/open_orders_test.go` and `sdk/typescript/test/open-orders.test.ts`.

@@ -1,5 +1,7 @@
 # A node with a view of another history never found a directory on newer nodes
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_with_a_view_of_another_history_finds_a_directory_whose_members_it_does_not_know`, in the cluster tests.
 - **Cost:** An answer to the search for the directory may hold every node's address, so its format changes.

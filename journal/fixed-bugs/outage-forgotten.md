@@ -1,5 +1,7 @@
 # Voters that forget together are not noticed while the archive is out
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No answer is given without a mark.
 - **Test:** On real processes, the scenario `last-second`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forgotten-in-outage`; Fates with witnesses `Away`.
 

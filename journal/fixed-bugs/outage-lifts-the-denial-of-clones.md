@@ -1,5 +1,7 @@
 # One true store that was away lifted the witnesses' denial of clones
 
+Subject: The archive
+
 - **Outcome:** Fixed, in format 26.
 - **Test:** `nothing_is_dropped_into_clones_while_the_true_stores_are_away`, `one_true_store_is_enough_to_expose_clones` and `only_two_witnesses_that_see_a_probe_lift_a_denial`.
 - **Cost:** A node that has been denied archives again only once two witnesses see its probe. Witnesses that can read one store, and that one a copy, now stop uploads too.

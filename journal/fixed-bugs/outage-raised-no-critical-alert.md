@@ -1,5 +1,7 @@
 # With most nodes down, no critical alert fired
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `sdk/python/tests/test_alerts.py`, in which Prometheus evaluates the rules.
 - **Cost:** An expired token of Prometheus's now pages too.

@@ -1,5 +1,7 @@
 # Many quiet groups make the log tens of times larger than its entries
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `many_quiet_groups_pin_few_files`, in the storage's tests.
 - **Cost:** While a file is being emptied, a write may copy as many more bytes as its outline has.

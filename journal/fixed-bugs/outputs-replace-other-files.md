@@ -1,5 +1,7 @@
 # `import --coins-out` replaced a copy of the issuer's key
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `no_output_replaces_a_file_that_is_not_its_own`, and the end of the test of a benchmark in parts.
 - **Cost:** A script that gives one `--coins-out` to several sets must move the file away in between.

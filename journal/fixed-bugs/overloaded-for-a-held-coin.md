@@ -1,5 +1,7 @@
 # A payment that waited for a held coin was told `overloaded`
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held`. `a_payment_that_waits_only_for_its_own_copy_blames_no_rival` and `a_parked_write_is_told_whether_it_waits_for_a_rival_or_for_its_own_copy` guard against the opposite mistake.
 - **Cost:** One more reply between nodes (wire version 20).

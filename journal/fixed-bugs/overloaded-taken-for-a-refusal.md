@@ -1,5 +1,7 @@
 # A test of the archive's outage failed on one `overloaded`
 
+Subject: Testing
+
 - **Outcome:** Fixed. The test was wrong.
 - **Test:** `with_no_archive_and_no_disk_payments_are_refused_and_none_is_lost`.
 - **Cost:** None.

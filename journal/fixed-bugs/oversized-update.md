@@ -1,5 +1,7 @@
 # A node that had missed 8 MiB of credentials never heard from the directory again
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_missed_megabytes_of_credentials_gets_them_in_messages_that_fit`,
   `a_node_joins_a_cluster_with_megabytes_of_credentials_in_messages_that_fit` and `all_credentials_together_have_a_bound`, in the directory's tests.

@@ -1,5 +1,7 @@
 # An election that overwrites a follower's entry stops a shard while the archive is down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). There is no shortcut to inherit.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `overwritten-in-outage`; `a_shard_goes_on_with_two_witnesses`.
 

@@ -1,5 +1,7 @@
 # An election that overwrites an entry stops a shard while one store is down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). An election does not touch the archive.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `overwritten-in-outage`; `a_shard_goes_on_with_two_witnesses`.
 

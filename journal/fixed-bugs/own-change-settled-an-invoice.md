@@ -1,5 +1,7 @@
 # A wallet took its own change, or its own receipt, for a payment
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model), and the receipt by an independent tester of the clients (a model).
 - **Outcome:** Fixed.
 - **Test:** `the_change_of_an_invoice_keys_coin_settles_no_invoice` and `a_payment_to_an_invoice_key_can_be_refunded_and_its_receipt_is_no_income`.

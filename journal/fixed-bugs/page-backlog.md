@@ -1,5 +1,7 @@
 # Spool pages waited for the disk in a queue with no bound
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `pages_that_the_disk_cannot_keep_up_with_take_only_so_much_memory`.
 - **Cost:** While more than 32 MiB of pages wait, shards that spill refuse payments with `ledger_full`. At 128 MiB a lane waits for the disk.

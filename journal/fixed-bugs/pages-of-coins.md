@@ -1,5 +1,7 @@
 # The pages of `coins` were about different moments
 
+Subject: The index and webhooks
+
 - **Found by:** a reviewer of the index (a model), by reading.
 - **Outcome:** Fixed.
 - **Test:** `the_pages_of_coins_are_those_of_the_first_ones_moment`.

@@ -1,5 +1,7 @@
 # Pages of payments were about different moments, so following them skipped payments
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `later_pages_have_the_first_ones_moment_and_an_index_that_is_behind_refuses_them`.
 - **Cost:** A cursor is 75 characters longer, and a page with one makes up to two more look-ups.

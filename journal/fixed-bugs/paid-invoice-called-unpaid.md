@@ -1,5 +1,7 @@
 # An invoice that was paid before the call was "not paid"
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `an_invoice_is_paid_from_the_moment_of_its_ack`, in Rust and in Python.
 - **Cost:** "Not paid" takes up to 1.5 s longer, and asks every shard. While a shard has no majority, a wait for an invoice fails as unavailable after the deadline, where it used to go on.

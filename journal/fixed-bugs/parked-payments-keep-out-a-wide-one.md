@@ -1,5 +1,7 @@
 # Parked payments kept a very wide one out of a small node
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `parked_payments_of_many_clients_do_not_keep_out_the_widest` and `clients_whose_wide_payments_do_not_fit_take_turns`
 - **Cost:** A node may hold one wide payment beyond its room, which counts as up to 4.3 MiB.

@@ -1,5 +1,7 @@
 # Money vanishes when a payment's home loses it and the shards of its inputs do not
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). No shard goes back alone.
 - **Test:** On real processes, `payments_that_their_home_alone_has_lost_destroy_no_money_and_may_be_sent_again`.
 

@@ -1,5 +1,7 @@
 # A paused node showed payments to a revoked token
 
+Subject: Tokens and security
+
 - **Found by:** an independent tester (a model), who paused a node with both its clocks, revoked a token, and woke the node cut off.
 - **Outcome:** Fixed for whole payments. Statuses and the operator's routes still go by the lease, which [the guarantees](../../docs/guarantees.md) state.
 - **Test:** `a_node_that_holds_its_lease_shows_no_payment_unless_a_shard_answers`, and `an_open_call_of_the_feed_gets_no_payment_from_after_the_lease_without_a_shards_word`.

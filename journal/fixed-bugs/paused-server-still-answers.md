@@ -1,5 +1,7 @@
 # The test of a paused object store could fail by chance
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** `a_paused_server_is_slow_and_a_dead_one_is_unreadable` itself.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A wallet took a payment for its own, if the reference was the payer's key
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the wallet's fixes (a model). It came with [the fix for own receipts](own-change-settled-an-invoice.md).
 - **Outcome:** Fixed in the wallet, for payments that a wallet or an SDK of any release makes.
 - **Test:** `an_invoice_can_be_named_by_its_payers_key`.

@@ -1,5 +1,7 @@
 # After its machine slept, a client's payments expired
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed in Go, TypeScript and Python.
 - **Test:** `TestANodesClockRunsOnWhileThisMachineSleeps`, `sdk/typescript/test/clock.test.ts` and `test_a_sleep_of_this_machine_costs_no_payment`. They imitate the sleep: no machine was suspended.
 - **Cost:** Go's main package imports `golang.org/x/sys`. Go and TypeScript ask the system for its uptime in each `expiry`. Python reads a node's clock once after a sleep.

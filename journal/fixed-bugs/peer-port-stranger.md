@@ -1,5 +1,7 @@
 # A stranger at the peer port stopped the cluster
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_long_chain_of_forged_certificates_is_refused_without_a_search` in `pki`; `handshakes_cost_the_thread_that_carries_messages_nothing` and
   `strangers_get_few_handshakes_and_a_node_at_the_same_address_goes_ahead_of_them` in `mesh`; the scenario `hostile-client`.

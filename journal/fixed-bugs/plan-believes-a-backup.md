@@ -1,5 +1,7 @@
 # After a start from a backup, a restore dropped acks and said that none was missing
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `after_a_start_from_a_backup_the_plan_believes_no_mark_and_the_newest_disks_give_every_ack`.
 - **Cost:** After such a restore, every absent ID of that epoch is `maybe_lost`, also one that had been called expired. `archive_mismatch` comes a second later at a cold start.

@@ -1,5 +1,7 @@
 # A client could make a torn write pass the log's checksum, and every node then panicked at every start
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `no_entry_can_be_made_so_that_a_torn_write_of_it_passes_for_whole`, `no_checkpoint_can_be_made_so_that_a_block_of_zeros_in_it_goes_unnoticed`,
   `an_entry_that_has_changed_in_any_way_is_refused` and `a_directory_of_the_previous_format_is_refused_and_left_unchanged`. In `tollgate-ledger`, `an_entry_that_is_cut_short_is_stopped`

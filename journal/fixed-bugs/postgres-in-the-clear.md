@@ -1,5 +1,7 @@
 # The index could send webhooks' secrets to PostgreSQL in the clear
 
+Subject: The index and webhooks
+
 - **Found by:** a reviewer of the manual (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_server_on_another_machine_needs_tls_unless_the_url_says_otherwise`.

@@ -1,5 +1,7 @@
 # An archive at `s3://bucket/team~a` was written below `team%7Ea`
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `init_refuses_a_prefix_that_would_be_escaped`
 - **Cost:** Such prefixes cannot be used for a new archive.

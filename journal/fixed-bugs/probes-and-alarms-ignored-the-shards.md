@@ -1,5 +1,7 @@
 # Probes and an alarm ignored what the shards were doing
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** The three in `crates/tollgate/tests/cluster/probes.rs`.
 - **Cost:** While every shard is down, no node is ready, so ask a node for `status` by its own address. `no_witness_quorum` rises a second or two later.

@@ -1,5 +1,7 @@
 # A provisional replica stopped a first shard that had partly moved
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_provisional_replica_does_not_stop_a_first_shard_that_has_partly_moved`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # After a fork, the Python client called accepted payments rejected
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `test_the_children_of_a_fork_do_not_take_each_others_answers`.
 - **Cost:** None.

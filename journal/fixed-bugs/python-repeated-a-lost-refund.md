@@ -1,5 +1,7 @@
 # Python's `Index.refund` could repeat a refund that a restore had lost
 
+Subject: SDKs and the wallet
+
 - **Found by:** the developer of the wallet (a model), after [fixing the same there](refund-repeated-after-a-restore.md).
 - **Outcome:** Fixed.
 - **Test:** `test_nothing_is_refunded_while_a_lost_refund_can_return`, and for the index's part `lost_payments_leave_the_index_and_count_once_when_they_are_sent_again`.

@@ -1,5 +1,7 @@
 # One token's quota fired a critical alert
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `sdk/python/tests/test_alerts.py`. The cluster tests of a full disk and a full memory check the metric.
 - **Cost:** A node that is full only between two scrapes gives a warning.

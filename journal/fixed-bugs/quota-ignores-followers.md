@@ -1,5 +1,7 @@
 # The quota of coins went by the leader's memory alone
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed, once the cluster uses format 26.
 - **Test:** `a_quota_goes_by_the_member_with_the_least_room`, a unit test. No test in CI uses real processes for it.
 - **Cost:** A new message. Each lane of a node that is about half full sends it to its partners four times a second.

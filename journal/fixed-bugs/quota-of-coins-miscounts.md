@@ -1,5 +1,7 @@
 # A token's quota of coins was miscounted both ways
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `quota` in the ledger's shard tests.
 - **Cost:** Format 26. For each 256 coins of a token with a rate limit, a shard logs one small write and keeps one row. Counts begin anew with the raise. Until then a shard logs the old charges, for what each client makes beyond what it spends. A token now also accounts for another limited token's coins that it passes on.

@@ -1,5 +1,7 @@
 # Some cluster tests could lose a race
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** the tests themselves, named below.
 - **Cost:** Three tests take about 5 s longer.

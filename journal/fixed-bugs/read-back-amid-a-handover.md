@@ -1,5 +1,7 @@
 # Amid a handover, a read-back blamed a sound archive
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `the_followers_of_a_leader_that_lags_are_asked_before_the_sealed_files`.
 - **Cost:** A node whose clock is slow asks the followers too before it reads a sealed payment.

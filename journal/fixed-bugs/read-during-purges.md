@@ -1,5 +1,7 @@
 # A read that raced with two purges marked a sound disk as damaged
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_read_that_races_with_purges_is_not_taken_for_damage`.
 - **Cost:** None.

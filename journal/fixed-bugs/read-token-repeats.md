@@ -1,5 +1,7 @@
 # A reverted leader could confirm a read by old replies
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_reverted_leader_confirms_no_read_by_the_replies_to_one_that_it_has_forgotten`, in the simulator's `witnessed` tests.
 - **Cost:** One call for random bytes in each turn of a lane. No format has changed.

@@ -1,5 +1,7 @@
 # After a start from a backup and a restore, the index kept lost payments
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of [the fix for the feed's watermarks](feed-believes-false-watermarks.md) (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_reader_of_a_payment_that_the_backup_lacked_is_refused_though_the_cut_is_later`.

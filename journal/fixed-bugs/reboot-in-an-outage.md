@@ -1,5 +1,7 @@
 # After a power cut during an outage of the archive, nothing is served
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Nodes need no store. Two witnesses that restart together wait for one, as [the fault model](../../docs/guarantees.md#the-fault-model) says.
 - **Test:** On real processes, `nodes_that_restart_together_go_on_while_every_store_is_down`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `restarts-in-outage`.
 

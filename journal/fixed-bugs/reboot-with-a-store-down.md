@@ -1,5 +1,7 @@
 # After a power cut, nothing is served while one store is down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** The wait is needed, since [a coin was spent twice without it](silent-store-taken-for-empty.md). An operator can now give the store up.
 - **Test:** On real processes, `a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_replaced`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_shard_goes_on_with_two_witnesses`; attack `power-cut`.
 

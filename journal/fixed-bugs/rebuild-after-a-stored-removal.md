@@ -1,5 +1,7 @@
 # `node rebuild` could not use a survivor that had stored its own removal
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_survivor_that_has_stored_its_own_removal_is_rebuilt` and `a_survivor_does_not_undo_a_removal_that_the_others_have_committed`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # `node rebuild` could not use a survivor that was being moved away
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed once the cluster uses format 26. [The move's last entry](rebuild-after-a-stored-removal.md) was fixed later.
 - **Test:** `a_survivor_that_was_being_moved_away_undoes_the_move`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # `node rebuild` believed a store that had no notes
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_rebuild_does_not_take_a_store_without_notes_for_a_proof`.
 - **Cost:** While a store is silent, a rebuild needs one that the nodes have listed.

@@ -1,5 +1,7 @@
 # `node rebuild` believed abandoned witnesses against the one that had gone on
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_rebuild_does_not_take_the_word_of_abandoned_witnesses`, and `witnesses_that_were_abandoned_cannot_vouch_for_a_survivor` with its two neighbours in the simulator.
 - **Cost:** A rebuild needs one store. Until abandoned witnesses are replaced, it also needs their survivors.

@@ -1,5 +1,7 @@
 # `node rebuild` amid a move removed one of two survivors
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed once the cluster uses format 26.
 - **Test:** `a_move_whose_newcomer_is_lost_removes_neither_survivor`.
 - **Cost:** None.

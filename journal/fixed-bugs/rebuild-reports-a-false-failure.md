@@ -1,5 +1,7 @@
 # A successful `node rebuild` said that it had failed, and advised a restore
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_rebuild_reports_its_success_although_no_shard_can_confirm_a_token`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A till refused a coin that another till's receipt had spent
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed. Release 1.0.0 did not have it.
 - **Test:** `a_coin_that_another_tills_receipt_has_spent_is_received`.

@@ -1,5 +1,7 @@
 # `receive` failed, and yet took the invoice
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_receive_that_could_not_be_shown_succeeds_once_more_and_not_in_a_backup_too`.

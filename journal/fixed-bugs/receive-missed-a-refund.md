@@ -1,5 +1,7 @@
 # Without a complete search, `receive` took a payment that another program had refunded
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the wallet's fixes (a model).
 - **Outcome:** Fixed.
 - **Test:** `nothing_is_received_while_another_programs_refund_may_be_out_of_sight`, `a_coin_that_cannot_be_received_yet_can_be_spent_and_is_received_later` and `a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another`.

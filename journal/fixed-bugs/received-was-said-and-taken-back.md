@@ -1,5 +1,7 @@
 # `receive` said `received`, and then took that back
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the wallet's fixes (a model). It was never released.
 - **Outcome:** Fixed.
 - **Test:** `a_receive_that_was_shown_in_part_is_not_taken_back`.

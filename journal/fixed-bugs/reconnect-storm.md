@@ -1,5 +1,7 @@
 # Thousands of clients kept each other out by reconnecting
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed in the Rust SDK and in the node. The other SDKs are unchanged.
 - **Test:** `after_an_outage_thousands_of_clients_poll_and_one_forges` demands every answer again. `a_busy_endpoint_is_kept_while_no_other_link_is_up`, `a_client_that_has_failed_everywhere_opens_one_link_at_a_time` and `a_crowds_handshakes_finish_one_after_another_and_the_newest_first` test the parts.
 - **Cost:** A client that has failed at every endpoint finds one that is back up to 750 ms later, or 4 s later for each frozen one that it tries first.

@@ -1,5 +1,7 @@
 # A refund that was in doubt across a restore was accepted beside a second one
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `lost_payments_leave_the_index_and_count_once_when_they_are_sent_again` checks the length of the wait.

@@ -1,5 +1,7 @@
 # A wallet repeated a refund that a restore had lost in a new shard
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_copy_waits_for_a_refund_that_was_lost_in_a_shard_that_it_never_saw`.

@@ -1,5 +1,7 @@
 # Python refunded a payment that a restore had lost
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `test_only_a_payment_that_the_ledger_has_is_refunded`.
 - **Cost:** One more request to the index. Refusing a lost payment that has no reference reads the owner's whole history.

@@ -1,5 +1,7 @@
 # After a restore, `refund` signed a lost refund again
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `no_copy_makes_a_refund_again_while_a_lost_one_can_return` and `a_refund_that_is_lost_for_good_is_made_again`.

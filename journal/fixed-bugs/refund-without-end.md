@@ -1,5 +1,7 @@
 # `wallet refund` paid 1,600 back for a payment of 500
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release_made_them`.

@@ -1,5 +1,7 @@
 # `receive` took a payment that the wallet had refunded
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_refunded_payment_settles_no_invoice`.

@@ -1,5 +1,7 @@
 # A refused `witness abandon` left its note
 
+Subject: Witnesses
+
 - **Outcome:** Fixed for a store that is already read-only or full.
 - **Test:** `an_abandonment_that_one_store_cannot_take_leaves_no_note_in_the_other`.
 - **Cost:** A store that answers but takes no write bars an abandonment.

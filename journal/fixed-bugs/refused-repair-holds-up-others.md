@@ -1,5 +1,7 @@
 # A refused repair held up the others
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed. A shard's own repair still waits for its split to close.
 - **Test:** `shards_that_refuse_their_repairs_hold_up_no_other`.
 - **Cost:** None.

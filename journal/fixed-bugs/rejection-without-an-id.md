@@ -1,5 +1,7 @@
 # Go and TypeScript left a rejected payment in doubt for ever
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `TestOnlyARejectionMayLackTheID`, and its twin in TypeScript.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # While the archive was down, one database's restart could stop the whole index
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `databases_that_are_each_ahead_in_one_shard_need_no_new_cursor`.

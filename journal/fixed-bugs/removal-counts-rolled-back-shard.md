@@ -1,5 +1,7 @@
 # A removal counted on a shard that contradicted the archive
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archive`.
 - **Cost:** While a shard has `archive_mismatch`, none of its nodes is replaced, and removing one needs `--accept-loss`.

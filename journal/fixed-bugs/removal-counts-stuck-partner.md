@@ -1,5 +1,7 @@
 # A removal counted on a partner that stored nothing
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** The attack `hung-partner`, which failed 8 seeds of 8 before the fix and none of 40 after. `a_partner_that_does_not_hear_its_leader_does_not_count`
   in the directory's tests, and `a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them` in the simulator's.

@@ -1,5 +1,7 @@
 # Without the archive, a process started unaware of a removal
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed, unless [nobody whom it asks knows better](../limits/removal-known-to-nobody-in-reach.md).
 - **Test:** `a_witness_without_its_disk_and_the_archive_refuses_a_removed_node`, `a_node_without_its_disk_and_the_archive_joins_through_no_removed_seed` and `a_node_that_missed_the_removal_and_lacks_the_archive_asks_the_witnesses`, in the cluster tests.
 - **Cost:** While no store answers, a node starts up to 2 s later if a witness hangs. A witness that starts takes marks only once two nodes have called it, so in a cluster of one node it waits for a store.

@@ -1,5 +1,7 @@
 # `node remove` destroyed shards whose disks were intact
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** The directory's `giving_up` tests, and the cluster's `a_node_that_a_shard_needs_is_removed_only_with_the_shards_that_the_refusal_names` and
   `a_name_means_the_node_that_runs_and_its_abandoned_id_can_be_removed`.

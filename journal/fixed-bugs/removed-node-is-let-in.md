@@ -1,5 +1,7 @@
 # Witnesses let a removed node in
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `removed_machines` in the cluster tests.
 - **Cost:** Format 26. A removal takes two or three seconds longer, and fails after eight while another process is silent. Every start reads the witnesses' copies, and waits up to 2 s for a store that hangs.

@@ -1,5 +1,7 @@
 # Repeating a failed `revoke` revoked the name's new token
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_failed_revocation_keeps_its_name_and_reaches_the_shards_by_itself` in the cluster tests.
 - **Cost:** Format 26, and a second entry in the directory. While a shard is down, a token's successor needs another name.

@@ -1,5 +1,7 @@
 # A store that had passed its comparison was not a whole archive
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_passes_its_comparison_has_every_file_but_those_that_are_anothers_own`
 - **Cost:** The first shard's nodes make a few listings for each epoch: at most every 10 s in directories, and every 25 minutes in buckets.

@@ -1,5 +1,7 @@
 # A replay missed payments that another shard had yet to archive, and their coins were spent again
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive`, which spent a coin twice before the fix.
 - **Cost:** A replay ends only once every shard has uploaded. That normally takes up to `archive_interval_s` and 5 s more, and lasts for as long as any shard is down. After a stop of over an hour it also waits while another

@@ -1,5 +1,7 @@
 # A replay made no progress while a few calls to the stores failed
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_replay_ends_although_every_read_of_the_streams_meets_an_error`, which fails without the fix.
 - **Cost:** An error that ends a read early is not counted or logged, unless the next read meets it too.

@@ -1,5 +1,7 @@
 # A replay can refuse statuses and payments for more than 10 s
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). Nothing is replayed in place.
 - **Test:** On real processes, `a_restore_keeps_payments_and_splits_through_crashes_and_archives_on`. In [the simulator](../decisions/successors-in-the-simulator.md): Fates, where a shard that lacks an entry says so within 10 s. Nothing is replayed.
 

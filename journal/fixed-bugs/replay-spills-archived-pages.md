@@ -1,5 +1,7 @@
 # A start writes pages that are long archived, and so needs room on the disk
 
+Subject: Disks and memory
+
 - **Found by:** an independent tester of the newest fixes (a model).
 - **Outcome:** Fixed. A fix of ours had caused it.
 - **Test:** `a_start_writes_no_page_that_is_archived`.

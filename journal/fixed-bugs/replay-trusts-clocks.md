@@ -1,5 +1,7 @@
 # A replay judged by its clock whether other shards had spent its coins, and they were spent again
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shards_spool`, on real nodes. In the ledger's tests, `a_commit_that_rests_on_a_forgotten_claim_is_refused_after_the_replay`,
   `a_fence_is_set_only_once_the_spool_has_all_of_the_stream_and_makes_an_upload_due` and `a_replay_stops_waiting_for_records_that_the_other_shard_has_lost_in_its_turn`.

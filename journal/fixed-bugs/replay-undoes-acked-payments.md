@@ -1,5 +1,7 @@
 # A replay undid acked payments that every disk still had
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). Nothing is undone in place.
 - **Test:** On real processes, `payments_that_a_deposed_leader_never_committed_do_not_outlive_their_archived_rivals`. In [the simulator](../decisions/successors-in-the-simulator.md): `the_newest_disks_keep_their_last_ack`, `a_word_that_was_never_marked_may_be_forgotten`.
 

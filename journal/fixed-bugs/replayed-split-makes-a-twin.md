@@ -1,5 +1,7 @@
 # A shard that replayed its own split behind a cut made a second new shard
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard`, `a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away`,
   `a_new_shard_that_has_moved_away_goes_on_undisturbed_when_the_cut_heals` and `after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch_by_name`, in the cluster tests.

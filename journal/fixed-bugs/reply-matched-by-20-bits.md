@@ -1,5 +1,7 @@
 # A reverted validator told its replies apart by 20 bits
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `no_two_lives_of_a_validator_give_their_first_calls_one_number`, in the validator.
 - **Cost:** A call is found through a hash table, where its number used to give its place. We have not measured that. No format has changed.

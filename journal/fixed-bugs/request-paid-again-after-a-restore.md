@@ -1,5 +1,7 @@
 # After a restore, a copy of a wallet paid a request whose lost payment could still return
 
+Subject: SDKs and the wallet
+
 - **Found by:** the developer of the wallet (a model). A second reader (a model) named the fix.
 - **Outcome:** Fixed. [Receipts are in part.](../fixed-bugs/restore-forgets-a-receipt.md)
 - **Test:** `no_copy_pays_a_request_while_a_lost_payment_of_it_can_return`.

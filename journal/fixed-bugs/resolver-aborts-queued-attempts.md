@@ -1,5 +1,7 @@
 # The resolver aborts live attempts whose claims queue for longer than it waits
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed. It was never seen with the timeout that ships, and nodes behave as before.
 - **Test:** `clients_are_answered_though_claims_queue_for_longer_than_the_resolver_waits`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A node that restarted while half of the panel was dead could not use the archive
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_restarts_while_most_of_the_panel_is_dead_uses_the_archive`.
 - **Cost:** Such a node waits a few seconds for the panel, and then asks the other nodes, eight at a time. The answer to a probe has a third value (wire version 20).

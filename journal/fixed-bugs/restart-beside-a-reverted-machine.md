@@ -1,5 +1,7 @@
 # A restart in an outage does not stop two machines that have gone back in time
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). It needed the shortcut.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `restart-beside-reverted`; `a_twin_beside_a_forgetful_leader_loses_no_ack`.
 

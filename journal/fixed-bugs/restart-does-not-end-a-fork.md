@@ -1,5 +1,7 @@
 # After a fork, the true replicas need an accepted loss to serve again
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Former members cannot seal, so they commit nothing.
 - **Test:** On real processes, `founders_on_backups_from_before_every_shard_moved_refuse_and_a_restore_keeps_what_came_later`. In [the simulator](../decisions/successors-in-the-simulator.md): `the_true_members_may_restart_and_move_on_beside_the_former_ones`.
 

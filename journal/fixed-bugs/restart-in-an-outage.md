@@ -1,5 +1,7 @@
 # After a process had restarted while every store was down, its shards answered nothing
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** On bare Raft groups, `a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage`
   and `a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has`.

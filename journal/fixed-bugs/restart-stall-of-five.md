@@ -1,5 +1,7 @@
 # With five replicas and one down, restarts stalled a shard
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `four_of_five_serve_after_each_has_restarted`, and the attack `old-disk-of-five` with the planted bug `rejoin-on-majority`.
 - **Cost:** None.

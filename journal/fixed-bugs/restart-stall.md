@@ -1,5 +1,7 @@
 # A restart stalls a shard of three replicas while one is down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A witness that restarts while another is down still stops its trio, as [the fault model](../../docs/guarantees.md#the-fault-model) says.
 - **Test:** On real processes, `a_node_that_restarts_while_its_partner_is_down_needs_no_operator` and the scenario `zone-loss`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_shard_goes_on_with_two_witnesses`; attack `zone-and-archive`.
 

@@ -1,5 +1,7 @@
 # A node that had run was taken for a founder, and did not start without the archive
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_has_run_is_not_taken_for_a_founder_in_an_outage`, which fails without the fix.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A restart was allowed while a store was down, although it would stop shards
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `no_restart_is_allowed_while_the_archive_is_down`.
 - **Cost:** A rolling restart waits while any node raises `archive_unusable`.

@@ -1,5 +1,7 @@
 # `status --restartable` allowed restarts that stalled shards
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_zone_that_holds_a_majority_may_not_be_restarted` and `no_restart_is_allowed_while_a_disk_hangs_even_if_payments_are_few`, in the cluster's tests.
 - **Cost:** A refusal can take 2 s longer. A cluster with one or two zones is never restartable by zone, and must ask with `--one-node`.

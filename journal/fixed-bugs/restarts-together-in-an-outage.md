@@ -1,5 +1,7 @@
 # After two voters have restarted together while every store is down, a shard answers nothing
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A replica's start does not touch the archive.
 - **Test:** On real processes, `nodes_that_restart_together_go_on_while_every_store_is_down`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `restarts-in-outage`.
 

@@ -1,5 +1,7 @@
 # A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). Newer nodes are not of the new cluster.
 - **Test:** On real processes, `a_restore_keeps_a_new_shard_that_had_moved_to_a_lost_node`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_new_shard_that_all_its_members_have_forgotten_is_not_made_again`.
 

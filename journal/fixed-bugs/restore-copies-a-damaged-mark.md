@@ -1,5 +1,7 @@
 # `restore found` gave every new store a damaged `watermark`, although an old store had it sound
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_copy_takes_an_idle_mark_from_the_store_that_has_it_sound`.
 - **Cost:** None.

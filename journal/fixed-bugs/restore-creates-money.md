@@ -1,5 +1,7 @@
 # A restore can leave more money than was minted
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). It drops an orphan, or the issuer mints its cover.
 - **Test:** On real processes, `an_orphan_is_dropped_and_may_be_sent_again_with_its_parent` and `a_cover_keeps_the_orphan_and_bars_its_parent`.
 

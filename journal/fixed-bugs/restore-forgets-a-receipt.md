@@ -1,5 +1,7 @@
 # After a restore, a copy of a wallet can take an invoice whose receipt is lost
 
+Subject: SDKs and the wallet
+
 - **Found by:** the developer of the wallet (a model), while designing [its rule for doing a thing once](../decisions/once-in-the-wallet.md).
 - **Outcome:** Fixed. So are [requests](request-paid-again-after-a-restore.md) and [Python's refunds](python-repeated-a-lost-refund.md).
 - **Test:** `no_backup_takes_an_invoice_whose_receipt_is_lost`, `an_order_from_before_the_restore_is_doubted_although_ledger_time_had_not_reached_it`, `a_restore_that_adds_no_hole_has_lost_nothing`, and the seeded test of copies, which no longer excuses a lost receipt.

@@ -1,5 +1,7 @@
 # After a move of the archive, a restore read the abandoned stores
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `stores_that_the_archive_has_left_refuse_nodes_witnesses_and_commands`
 - **Cost:** `move-archive` lists the old and the new stores, and must be given every store.

@@ -1,5 +1,7 @@
 # A cluster that was restored from a backup could not be brought back
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_cluster_that_is_restored_from_a_backup_can_be_brought_back`, `a_restored_cluster_replays_payments_and_splits_through_crashes_and_archives_on` and
   `an_archived_payment_outlives_a_parent_that_was_not_archived` on real nodes; the ledger's tests in `shard/replay.rs`; `a_new_shard_writes_nothing_until_its_split_is_archived` and

@@ -1,5 +1,7 @@
 # A cluster that is restored while its archive is down takes revoked tokens
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A directory that has gone back confirms nothing, and a restore makes new tokens.
 - **Test:** On real processes, `nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin`.
 

@@ -1,5 +1,7 @@
 # The stores that a restore had left behind could found a second cluster
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `the_stores_that_a_restore_has_left_behind_found_no_second_cluster`
 - **Cost:** To restore from those stores now takes `--nothing-else-survives`, as from any backup.

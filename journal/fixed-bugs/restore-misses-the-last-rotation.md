@@ -1,5 +1,7 @@
 # A restore without the last rotation's file let the replaced issuer mint
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_restore_survives_the_loss_of_a_rotations_file_and_notices_that_of_its_copy_too`
 - **Cost:** Each rotation is written, and read back, twice in each store.

@@ -1,5 +1,7 @@
 # A restore loses acks that surviving disks still have
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed. `tollgate restore salvage` reads each surviving disk up to the witnesses' marks.
 - **Test:** `disasters::disks`, in the cluster tests.
 - **Cost:** One more step for the operator on each surviving machine, which needs room for a copy of its data.

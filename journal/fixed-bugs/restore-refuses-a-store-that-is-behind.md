@@ -1,5 +1,7 @@
 # A restore refused a sound store that was only behind
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_has_a_new_shards_stream_but_not_yet_its_split_is_restored`, `a_store_whose_export_is_ahead_of_its_streams_is_restored`
 - **Cost:** With an export, a plan searches each stream once more.

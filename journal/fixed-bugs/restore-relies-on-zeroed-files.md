@@ -1,5 +1,7 @@
 # A restore relied on sealed files that were zeroed in every store
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_restore_takes_the_ids_from_the_streams_if_the_sealed_files_are_zeroed`
 - **Cost:** `plan` reads the last sealed file of each shard from each store. If many are damaged, the new nodes hold all their IDs until they have sealed them again.

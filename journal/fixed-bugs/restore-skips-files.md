@@ -1,5 +1,7 @@
 # `restore found` left out files that it could not read, and said "Restored"
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_restore_is_not_done_until_the_new_store_has_every_file`, `a_copy_fails_for_a_file_that_no_store_can_read_and_does_not_call_it_damaged`
 - **Cost:** One more listing of each store that is given files. A file that is damaged in every old store now stops the copy until it is put back or moved away.

@@ -1,5 +1,7 @@
 # A restore took any key for the founding issuer
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed.
 - **Test:** `a_restore_refuses_an_issuer_that_did_not_sign_the_first_mints`
 - **Cost:** A plan reads one more segment, as a rule.

@@ -1,5 +1,7 @@
 # A restore took a passing error for a gap or for damage, and advised dropping payments
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_restores_source_never_takes_a_stores_outage_for_absence`, `a_copy_fails_for_a_file_that_no_store_can_read_and_does_not_call_it_damaged`
 - **Cost:** A store that fails for a moment fails the command.

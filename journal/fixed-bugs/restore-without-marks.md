@@ -1,5 +1,7 @@
 # A cluster that was restored beside an archive without its marks spent coins twice
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`, `a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive`,
   `a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down` and `a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too` on real nodes;

@@ -1,5 +1,7 @@
 # A restored node ran the old cluster's logs, and stopped the new cluster
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_restored_node_refuses_the_old_data_that_its_folder_was_copied_over`
 - **Cost:** None.

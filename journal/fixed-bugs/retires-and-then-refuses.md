@@ -1,5 +1,7 @@
 # `plan --retire` stopped a cluster for good, and then refused
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_plan_that_is_refused_for_a_rival_retires_no_witness`.
 - **Cost:** None.

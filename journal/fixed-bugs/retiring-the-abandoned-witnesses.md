@@ -1,5 +1,7 @@
 # `plan --retire` took abandoned witnesses for a quorum
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `retiring_the_abandoned_witnesses_proves_no_stop`.
 - **Cost:** Until abandoned witnesses are replaced, a retirement needs their survivors.

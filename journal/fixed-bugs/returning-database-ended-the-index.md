@@ -1,5 +1,7 @@
 # A database that was down when `--readers` changed ended the index when it returned
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_database_that_was_down_when_the_readers_changed_is_divided_when_it_returns`.

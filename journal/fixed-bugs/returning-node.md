@@ -1,5 +1,7 @@
 # A node that came back after the directory had moved never found it
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_finds_a_directory_whose_leader_joined_while_it_was_down` and `a_node_that_has_heard_from_nobody_is_not_ready`, in the cluster tests.
 - **Cost:** A node that does not hear from the directory makes up to three calls a second. One that has reached no other node since its start is not ready.

@@ -1,5 +1,7 @@
 # After the directory had gone back, nodes ignored its revocations
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed. [A later fix](unnoticed-reuse-of-versions.md) covers a node that reports late, and a former member that overtakes the true directory.
 - **Test:** `a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back` and `a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_returns_late`, in the directory's tests.
 - **Cost:** A report is eight bytes longer. When a node is ahead of the directory, every lane is sent all the facts once more.

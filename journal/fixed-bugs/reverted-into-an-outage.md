@@ -1,5 +1,7 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). There is no verdict of an outage to revert into.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `reverted-into-outage`; Fates with witnesses `Away`.
 

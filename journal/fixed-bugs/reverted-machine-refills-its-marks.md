@@ -1,5 +1,7 @@
 # A machine that was reverted with its memory hid the loss of its marks
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks` and `no_round_of_a_reverted_machine_passes_over_its_lost_marks`.
 - **Cost:** Each write of marks first reads one small file. That makes a round longer by one request to each store, which we have not measured.

@@ -1,5 +1,7 @@
 # A machine that was reverted with its memory voted as if it had forgotten nothing
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_machine_that_is_reverted_with_its_memory_is_noticed_by_a_peer_that_knows_better`, the tests of `old_starts/reverted.rs`, and `no_process_of_a_node_erases_or_overlooks_the_mark_of_another`. The planted bugs are
   `mark-without-hash`, `keep-highest-mark`, `append-without-hash`, `ack-without-hash` and `read-behind-follower`.

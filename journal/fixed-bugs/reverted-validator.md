@@ -1,5 +1,7 @@
 # One validator that went back with its memory could spend a coin twice
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** The attacks `reverted-validator` and `reverted-command`, and `a_validator_goes_back_with_its_memory` in the model of claims. The planted bugs `count-calls` and `trust-unsent` put the validator's two faults back.
 - **Cost:** An attempt that has met a rival logs an Abort before it releases a claim. Contests take as long as before on average, and a little longer at worst. So do claims among starved nodes. A payment with no rival pays nothing.

@@ -1,5 +1,7 @@
 # Running nodes did not notice that a witness was reverted
 
+Subject: Witnesses
+
 - **Outcome:** Fixed, in format 26. [A narrower case](../limits/mark-in-one-store.md#what-remains-with-witnesses) cannot be.
 - **Test:** `a_node_that_has_run_on_stops_a_witness_that_was_reverted_with_its_memory` in the witness's tests, and `a_bystander_exposes_a_reverted_witness_beside_an_old_disk` in the simulator's.
 - **Cost:** A reverted witness exits, and then counts as one that has restarted. If another of its trio is down, their shards wait for that one.

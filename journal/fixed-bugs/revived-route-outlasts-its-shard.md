@@ -1,5 +1,7 @@
 # The route of a revived shard kept the true one from serving again
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `true_replicas_serve_again_though_their_views_have_the_revived_members` and `true_replicas_serve_again_after_the_revived_shard_has_replaced_all_its_members_and_its_marks_are_lost`.
   `an_accepted_loss_that_does_not_name_the_shard_chooses_no_side` and `one_replica_that_is_chosen_beside_a_serving_shard_does_not_disturb_it` guard its limits.

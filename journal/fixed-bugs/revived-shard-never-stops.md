@@ -1,5 +1,7 @@
 # Former members that had revived a shard went on after the network had healed
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_ones`.
 - **Cost:** Each leader sends one small message to a node outside its group every 3 s, which may open up to six more links for each node. The wire version is 19.

@@ -1,5 +1,7 @@
 # A revived shard that had made more moves than the true one went on serving
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_revived_shard_with_a_higher_version_stops_too`, `a_revived_shard_with_the_same_version_stops_too`, `a_revived_shard_stops_even_if_nothing_shows_that_it_is_the_revived_one` and
   `a_revived_shard_that_has_replaced_all_its_members_deletes_no_true_replica`.

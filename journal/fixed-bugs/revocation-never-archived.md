@@ -1,5 +1,7 @@
 # A revocation whose first try failed could miss the archive for good
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_revocation_that_is_tried_again_after_its_node_has_died_reaches_the_archive` and `a_revocation_reaches_the_archive_though_nobody_tries_it_again`, in the cluster tests.
   `a_revocation_can_be_repeated_and_every_lane_keeps_it_though_the_directory_loses_it`, in the directory's tests.

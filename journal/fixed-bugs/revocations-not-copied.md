@@ -1,5 +1,7 @@
 # A replaced store was never given the list of revoked tokens
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `revocations_outlast_the_loss_of_each_store_in_turn`, in the archive's tests.
 - **Cost:** The nodes of the first shard list one more folder in each round of comparing the stores.

@@ -1,5 +1,7 @@
 # A revoked admin was served by directory voters on old disks, while no shard answered
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token`, in the cluster tests.
 - **Cost:** If most of the directory's voters restart while no shard can commit, commands need `ca.key` and scrapes fail until one can.

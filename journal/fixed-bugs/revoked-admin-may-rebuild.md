@@ -1,5 +1,7 @@
 # A revoked admin can declare nodes lost at a node that has missed the revocation
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_missed_a_revocation_takes_no_rebuild_from_that_admin_and_loses_no_member_by_it`, in the cluster tests.
 - **Cost:** `node rebuild` needs `ca.key`.

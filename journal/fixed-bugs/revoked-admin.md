@@ -1,5 +1,7 @@
 # A revoked admin came back through a node that had been down
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `the_directory_itself_refuses_the_commands_of_a_revoked_admin`, in the directory's tests; `a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment`
   and `payments_go_on_through_a_node_that_starts_while_the_directory_is_down`, in the cluster tests.

@@ -1,5 +1,7 @@
 # A revoked token still got some answers
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `revoked_routes` in the cluster tests, which takes every route from the routers, and `time_counts_if_either_clock_shows_it`.
 - **Cost:** A node that has reached no shard for 5 s tells no token the ledger's details. A wall clock that steps ahead by seconds [ends the lease](../fixed-bugs/clock-step-refuses-statuses.md) until the next renewal, a quarter of a second later.

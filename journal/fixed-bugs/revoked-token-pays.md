@@ -1,5 +1,7 @@
 # A revoked token can pay at a node that reaches nobody who knows of the revocation
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed, by [a lease from any shard](../decisions/lease-from-any-shard.md).
 - **Test:** `revoked_tokens`, in the cluster tests.
 - **Cost:** `revoke` takes 5 s, and fails while a shard is down. A node that reaches no shard serves no token.

@@ -1,5 +1,7 @@
 # A restore missed a rotation of which no trace was left
 
+Subject: Assets, issuers and imports
+
 - **Outcome:** Fixed, in format 26.
 - **Test:** `a_restore_notices_a_rotation_that_has_left_no_trace`, which was expected to fail.
 - **Cost:** A rotation takes up to 2 s longer while a witness is silent.

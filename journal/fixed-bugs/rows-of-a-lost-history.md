@@ -1,5 +1,7 @@
 # A losing fork's payments counted on a node that never noticed the fork
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** The six tests in `old_starts/forked_rows.rs` whose names begin `a_row_`, with the planted bug `count-any-author`, the random scripts of `the_rows_that_count_agree_with_the_coins_whatever_follows_a_fork`, and
   `the_rows_of_several_authors_are_kept_apart_in_look_ups_snapshots_and_seals`.

@@ -1,5 +1,7 @@
 # The Rust client's payments expired after its machine had slept
 
+Subject: SDKs and the wallet
+
 - **Found by:** a reviewer (a model), after an independent tester had shown the same of TypeScript.
 - **Outcome:** Fixed.
 - **Test:** `a_node_is_asked_again_after_this_machine_has_slept`.

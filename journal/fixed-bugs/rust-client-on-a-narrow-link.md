@@ -1,5 +1,7 @@
 # The Rust client's large batches never passed a narrow link
 
+Subject: SDKs and the wallet
+
 - **Found by:** a reviewer (a model), after an independent tester had shown the same of Go and TypeScript.
 - **Outcome:** Fixed.
 - **Test:** `many_large_payments_pass_a_narrow_link`.

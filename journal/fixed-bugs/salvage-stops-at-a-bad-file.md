@@ -1,5 +1,7 @@
 # Salvage refused a whole disk for one file that it could not read
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_cannot_be_read_costs_no_shard_that_can_do_without_it`
 - **Cost:** None.

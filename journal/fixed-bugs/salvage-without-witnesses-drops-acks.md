@@ -1,5 +1,7 @@
 # Salvage without witnesses dropped acks that every disk held
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `without_witnesses_two_disks_of_three_give_the_last_ack_and_no_payment_that_lost`, `without_witnesses_no_ack_is_lost_under_load_and_splits_if_two_disks_of_three_survive`
 - **Cost:** Without witnesses, each log is replayed twice.

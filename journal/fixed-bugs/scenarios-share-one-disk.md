@@ -1,5 +1,7 @@
 # Fault scenarios failed when several clusters shared one disk
 
+Subject: Testing
+
 - **Outcome:** Fixed, in that the scenarios pass as they were written when they have the machine to themselves. Slow syncs give the same symptoms as the failed runs, but we cannot show that they were the cause. The nodes still miss the limit on claims when their disks are slow enough, which is open in [two](claims-on-a-slow-archive.md) [entries](../open-bugs/rivals-on-slow-disks.md).
 - **Test:** the scenarios of `crates/testing/chaos/tests/faults.rs`, and the three tests of `Case::SharedDisk` in the simulator, two of which are expected to fail.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # The way back from a copy that was named the archive left out its sealed IDs
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores`, in the cluster tests.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A second restore passed once the old witnesses were off
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_plan_that_only_the_witnesses_copies_show_bars_another_until_it_is_given_up_by_name` and `a_plan_with_neither_witnesses_nor_every_store_needs_the_word_that_nothing_else_survives`.
 - **Cost:** With neither the witnesses nor every store, a plan takes `--nothing-else-survives`.

@@ -1,5 +1,7 @@
 # A second restore, of a newer disk, could pass over spends that followed the first
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** In the ledger's tests, `a_log_that_has_missed_an_era_reads_spends_that_are_earlier_than_its_watermark` and `a_log_whose_stream_went_on_below_its_watermark_reads_spends_that_are_earlier_than_that`. Both fail without the fix.
 - **Cost:** A shard whose disk is from before an earlier accepted loss reads every stream from its beginning, so that replay takes as long as the archive is large. That includes a second restore of the same backup.

@@ -1,5 +1,7 @@
 # Setting data aside deleted what had been set aside before
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `data_that_is_set_aside_survives_any_interruptions_and_any_later_setting_aside`.
 - **Cost:** Such folders take disk until an operator deletes them.

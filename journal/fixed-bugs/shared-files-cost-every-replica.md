@@ -1,5 +1,7 @@
 # Damage to the structure of the log cost a node all its replicas
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed, for damage to the log. [A last write that is lost with its copy](two-damaged-files-cost-every-replica.md) and [a lost small file](lost-small-file-costs-every-replica.md) were fixed later.
 - **Test:** In `tollgate-storage`, `damage_to_the_structure_of_the_log_spares_the_other_replicas`, the sweeps in `tests/log_damage.rs`, and
   `an_interrupted_rebuild_of_the_log_loses_nothing_and_keeps_the_damaged_files`. The cluster test `two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on`.

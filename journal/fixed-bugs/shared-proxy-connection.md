@@ -1,5 +1,7 @@
 # Clients that share a proxy's connection were evicted together
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_client_is_not_harmed_by_another_that_shares_its_proxys_connection` and `a_stream_gets_its_answers_although_another_client_fills_their_connections_backlog`, in `api`.
 - **Cost:** Shared connections that are closing may hold the bound on all connections once more, for 5 s. Beyond that, one is closed at once, as before.

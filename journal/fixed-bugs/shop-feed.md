@@ -1,5 +1,7 @@
 # A shop's feed was complete, and lacked the payments of its orders
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_token_sees_only_its_own_owners_and_only_until_it_is_revoked`, `a_request_for_more_than_its_credential_may_see_is_refused`, and the guide's example.
 - **Cost:** A reader with a token for some owners must now name them. A shop needed a token that sees all payments, until [invoices became references](../decisions/invoices.md).

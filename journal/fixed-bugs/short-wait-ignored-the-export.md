@@ -1,5 +1,7 @@
 # In Go and TypeScript, a short wait for an invoice did not say that the index began from an export
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `TestAWaitThatEndsDuringItsFirstPollSaysSoToo`, and "a wait that ends during its first poll knows where the index began".

@@ -1,5 +1,7 @@
 # Two voters that forgot an answer which every voter had could spend a coin twice
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed`, `a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry`, the tests of `old_starts/shortcut.rs` and of the archive's `prompt_marks.rs`,
   the model's `marks_first.rs`, and the planted bug `shortcut-without-outage`.

@@ -1,5 +1,7 @@
 # Python's `FeedReader` gave empty batches for ever
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `test_a_reader_takes_the_settings_that_a_client_takes`, `test_settings_that_cannot_work_are_an_error`, `test_an_outage_is_logged_once_and_waited_out`, and in Rust `a_reader_fails_if_no_endpoints_settings_can_work_and_goes_on_if_one_can`.
 - **Cost:** One more TLS handshake after a call that fails.

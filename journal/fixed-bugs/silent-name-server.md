@@ -1,5 +1,7 @@
 # Requests to an object store could use up a node's threads while no name server answered
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `requests_that_wait_for_a_silent_name_server_leave_threads_for_a_directory`. Without the bound, its read of the directory fails after 30 s.
 - **Cost:** While 48 resolutions of a store's name hang, a new connection to that store waits until one has ended. The store option `randomize_addresses` is ignored, and addresses are always shuffled. No format has changed.

@@ -1,5 +1,7 @@
 # A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_cluster_that_went_back_waits_for_the_only_store_that_knows_better`, `shards_wait_for_a_store_that_only_the_nodes_lack_until_it_is_back` and `a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_replaced`.
 - **Cost:** After most witnesses have restarted, and at a cluster's first start, a store that is down stops payments until it returns or an operator gives it up.

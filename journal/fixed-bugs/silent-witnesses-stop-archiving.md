@@ -1,5 +1,7 @@
 # One silent zone of witnesses stopped all archiving in a large cluster
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `many_silent_witnesses_delay_the_others_little_and_none_is_asked_needlessly`.
 - **Cost:** While the first three witnesses settle nothing within 0.5 s, more are asked at once.

@@ -1,5 +1,7 @@
 # After a restore, one slow clock got every payment of an SDK rejected
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed in Go, TypeScript and Python. [The Rust client had it too.](wallet-follows-a-slow-clock.md)
 - **Test:** `sdk/go/clock_test.go`, `sdk/typescript/test/clock.test.ts` and `sdk/python/tests/test_clock.py`.
 - **Cost:** One look-up after a `maybe_lost` rejection whose expiry is ahead by the client's clock. While its shard is down, that takes 8 s, or Python's deadline.

@@ -1,5 +1,7 @@
 # A shard that is hours behind, with a silent voter and a slow clock, refused every payment
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow`, in the simulator.
 - **Cost:** The directory's updates are up to nine bytes longer (wire version 20).

@@ -1,5 +1,7 @@
 # One slow clock made every payment of a Go or TypeScript client expire
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `sdk/go/clock_test.go`, `sdk/typescript/test/clock.test.ts` and `test_a_wrong_clock_costs_no_payment`.
 - **Cost:** Clocks that disagree cost one look-up. While its shard is down, that takes 8 s, or Python's deadline. While a client ignores a clock, it reads a node's every 10 s.

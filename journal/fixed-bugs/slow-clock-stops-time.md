@@ -1,5 +1,7 @@
 # One silent node and one slow clock stopped ledger time
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `with_a_voter_silent_a_slow_clock_does_not_stop_ledger_time`. `with_a_voter_silent_a_fast_clock_does_not_take_ledger_time_ahead` guards against the opposite mistake.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A silent database stalled the owners of the others
 
+Subject: The index and webhooks
+
 - **Found by:** independent testers of the clients and connectors (models).
 - **Outcome:** Fixed.
 - **Test:** `a_database_that_falls_silent_is_set_apart_before_its_time_is_up`, `a_database_that_blocks_its_task_holds_up_no_other` and `the_index_starts_beside_a_database_whose_tables_are_locked`.

@@ -1,5 +1,7 @@
 # Beside a store that hung, a slow listing never brought webhooks back
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of [the fix that caused it](large-locker-is-never-listed.md) (a model).
 - **Outcome:** Fixed. No release had it.
 - **Test:** `a_slow_listing_is_heard_within_a_clients_try_beside_a_store_that_hangs_or_is_empty`.

@@ -1,5 +1,7 @@
 # A replay waited for clocks, began again at each election, and refused more than it had to
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_with_the_clock`, on real nodes. In the ledger's tests, `a_new_leader_reads_on_from_where_the_last_one_stopped_unless_a_new_era_has_begun` and
   `a_shard_gives_statuses_and_ends_claims_while_it_waits_for_other_streams_but_shows_no_coin`.

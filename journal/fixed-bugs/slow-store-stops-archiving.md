@@ -1,5 +1,7 @@
 # One slow store stopped all archiving
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `stores_that_take_three_seconds_a_call_are_confirmed`
 - **Cost:** A cut-off node writes to a slow store for longer.

@@ -1,5 +1,7 @@
 # Leaders took slow witnesses for a queue, and refused most payments
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `slow_witnesses_are_not_taken_for_a_queue`, in the simulator.
 - **Cost:** Where writes take seconds, a leader may queue up to 256 KiB where it was 16. If the links are narrow as well, claims wait behind that.

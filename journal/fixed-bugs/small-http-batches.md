@@ -1,5 +1,7 @@
 # A flood of small HTTP batches was not recognised as a flood
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_flood_of_small_batches_is_one_stream_and_leaves_a_burst_of_the_same_client_its_share`, in `node`.
 - **Cost:** A client's HTTP batches are served in the order of their arrival, so a small one may wait behind a large one of the same client.

@@ -1,5 +1,7 @@
 # A snapshot never arrived if each of its pieces took over 500 ms
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_snapshot_arrives_over_a_link_on_which_each_piece_is_late` in the simulator.
 - **Cost:** After a slow piece, a request that is lost is repeated after up to 2.5 s, and not after 500 ms.

@@ -1,5 +1,7 @@
 # A snapshot could be made of two checkpoints, and so hold wrong coins
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_snapshot_is_not_made_of_two_checkpoints`, a script. It replaced the seed, which a later change gave another course.
 - **Cost:** Four bytes for each piece of a checkpoint's state, and one more checksum over it.

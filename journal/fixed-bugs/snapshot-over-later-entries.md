@@ -1,5 +1,7 @@
 # A snapshot of a lost history replaced entries that were acked during its fetch
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_snapshot_does_not_replace_entries_that_were_applied_during_its_fetch`, with the planted bug `install-over-new-entries`,
   and `a_snapshot_does_not_replace_entries_that_were_stored_before_its_offer_and_applied_since`.

@@ -1,5 +1,7 @@
 # A snapshot and the state beside it overwrote each other's spool pages
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_snapshot_and_the_state_beside_it_do_not_overwrite_each_others_pages`, and `a_snapshot_takes_no_room_for_the_sound_pages_that_are_here_already`.
 - **Cost:** The receiver reads each of its own pages that a snapshot also has. On a file system without hard links, it holds those twice during the fetch. Storage format 15.

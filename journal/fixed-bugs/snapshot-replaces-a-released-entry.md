@@ -1,5 +1,7 @@
 # A snapshot could replace a released entry unnoticed, in an outage
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_reverted_leader_does_not_replace_its_released_entry_by_a_snapshot`, `a_later_leader_does_not_replace_an_applied_entry_of_its_lost_history_by_a_snapshot` and `a_snapshot_that_replaces_a_released_entry_is_remembered_even_through_a_crash`, on bare Raft groups.
 - **Cost:** None.

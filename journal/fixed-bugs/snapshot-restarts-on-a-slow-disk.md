@@ -1,5 +1,7 @@
 # A snapshot began again and again if a disk took over 5 s for one piece
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** the first three tests of `old_starts/slow_files.rs`, on bare Raft groups. The first two fail without the fix, and the third without the change that the review made.
 - **Cost:** A receiver that gets offers but no piece gives up after 30 s, and not after 5 s. A leader whose receiver answers heartbeats but has stopped asking puts off its next checkpoint for as long.

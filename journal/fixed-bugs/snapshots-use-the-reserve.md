@@ -1,5 +1,7 @@
 # A snapshot could use up the reserve of a full disk
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In the simulator, `an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone` and `an_urgent_snapshot_stops_where_its_room_ends_and_goes_through_once_it_fits`.
 - **Cost:** A shard whose majority needs a snapshot that does not fit waits for room. Meanwhile the node may fetch the first part of it again and again.

@@ -1,5 +1,7 @@
 # While every store is down, a spare witness stops an upgrade half way
 
+Subject: Upgrades
+
 - **Outcome:** Fixed.
 - **Test:** `sound_nodes_can_raise_the_format_of_a_spare`, in the witness.
 - **The bug:** If a witness that no shard uses has restarted while every store is down, `tollgate upgrade` begins to raise the format and cannot finish. Payments go on. Repeat the command once the stores are back.

@@ -1,5 +1,7 @@
 # A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_that_went_back_notices_that_another_shards_payment_spent_its_coin`, `a_double_spend_is_found_beyond_the_lowest_watermark`, and the model `cold_start`.
 - **Cost:** After most witnesses have restarted, each shard makes about four requests for each stream in each store, and one more page of a listing for every eight million payments. So the requests grow with the square of the number of shards.

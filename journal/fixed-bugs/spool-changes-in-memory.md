@@ -1,5 +1,7 @@
 # A bit that flipped in a leader's spool was archived, and every sound copy was dropped
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_bit_that_flips_in_memory_reaches_neither_the_archive_nor_the_disk`
 - **Cost:** Each replica computes a CRC of each payment, and the leader a second. We have not measured that.

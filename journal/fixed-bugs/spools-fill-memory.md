@@ -1,5 +1,7 @@
 # While a store was down, spools filled a small node's memory
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `the_spools_of_a_lane_share_its_memory` in the simulator, which fails without the bound, and `all_spools_together_get_a_sixteenth_of_the_memory` in the node.
 - **Cost:** A node whose unarchived payments exceed a sixteenth of its memory writes the rest to disk, even while the archive is up. If its disk cannot keep up with that, it refuses payments sooner than it did.

@@ -1,5 +1,7 @@
 # A SQLite backup that was put back gave old balances as current
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_stopped_file_is_whole_and_a_killed_ones_log_is_never_laid_over_a_backup`.
 - **Cost:** Each commit writes one more page. A start reads the headers of the log's frames.

@@ -1,5 +1,7 @@
 # A node called a repaired segment damaged, if it had read the old file's index
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_segment_that_is_restored_in_another_encoding_is_read_again`.
 - **Cost:** A look-up that meets true damage reads the index and the rows once more.

@@ -1,5 +1,7 @@
 # Voters that restarted together on old disks answered without a round
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `machines_that_a_shard_has_left_release_no_rival_in_an_outage`, `two_machines_that_a_shard_has_left_release_no_rival_beside_a_voter_that_was_cut_off` and `nothing_is_released_after_a_cold_backup_until_a_mark_lies_beyond_it`, on bare Raft groups.
 - **Cost:** A shard [needs a store](restarts-together-in-an-outage.md) after two voters have restarted together, or its only voter has.

@@ -1,5 +1,7 @@
 # After an accepted loss, a deposed leader accepted payments that had been rejected
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `payments_that_a_deposed_leader_never_committed_do_not_outlive_their_archived_rivals` on real nodes, the ledger's tests in `shard/undo.rs`, and the scripts in `old_starts/old_tails.rs`.
 - **Cost:** A replay may undo an acked payment that no store has, if it was released in about the last 200 ms of the surviving log, and [another leader has followed](replay-undoes-acked-payments.md). The feed gives nothing

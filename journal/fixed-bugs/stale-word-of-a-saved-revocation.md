@@ -1,5 +1,7 @@
 # A voter's word that it had saved a revocation outlived its disk
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `a_voter_that_stops_before_the_archive_has_a_revocation_does_not_count_as_having_saved_it`, in the cluster tests.
 - **Cost:** While a member of the directory is down, `credential revoke` takes up to a second longer. It reports that the revocation is not yet saved if a second member stops before the archive has it.

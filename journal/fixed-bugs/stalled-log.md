@@ -1,5 +1,7 @@
 # A node whose log was not read hung, and said that it was ready
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Tests:** `a_node_whose_log_is_not_read_starts_votes_and_stops` and `every_probe_fails_while_a_lane_is_stuck`, in the cluster tests.
 - **Cost:** Lines beyond 1 MiB are dropped and counted. `kill -9` loses those that have yet to be written.

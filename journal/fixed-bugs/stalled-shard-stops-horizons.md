@@ -1,5 +1,7 @@
 # One stalled shard stopped every shard's horizon
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_stalled_shard_holds_back_no_other_shards_horizon`, and the attacks `forgotten-claims` and `stalled-source`. Those catch the planted bugs `release-forgotten` and `seal-before-source`.
 - **Cost:** A shard that returns after over half an hour [needs the archive to end its claims](../open-bugs/claims-after-a-long-stall.md).

@@ -1,5 +1,7 @@
 # A working archive counted as out, as it did just after a start
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_starts_before_its_peer_does_not_take_the_archive_to_be_out` and `a_node_that_must_confirm_its_stores_again_does_not_take_the_archive_to_be_out`, on real processes.
   `rounds_that_fail_or_are_late_beside_a_working_archive_open_no_shortcut` and `a_round_is_not_late_while_its_thread_does_not_run`, on bare Raft groups.

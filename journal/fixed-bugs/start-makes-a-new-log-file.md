@@ -1,5 +1,7 @@
 # A start made a new log file although others were free
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Found by:** an independent reviewer of the log (a model), by reading.
 - **Test:** `a_start_needs_no_room_while_the_log_has_a_free_file`.

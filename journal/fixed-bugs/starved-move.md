@@ -1,5 +1,7 @@
 # A move never ended among starved nodes
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_move_ends_among_starved_nodes`, on bare Raft groups. It fails without the fix.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # On a busy core, the public port read only about twenty batches a second
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `an_offer_does_not_leave_the_lock_with_a_thread_that_has_yet_to_run`. Without the fix, the lock is held after 39 or 40 of its 40 offers. With it, after none.
 - **Cost:** None that we saw. No format has changed.

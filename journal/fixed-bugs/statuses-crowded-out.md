@@ -1,5 +1,7 @@
 # Queries that no follower could answer crowded out those that one could
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `a_follower_answers_among_many_queries_that_it_cannot_answer`. `queries_that_a_surviving_follower_cannot_answer_do_not_pile_up` guards the limit's purpose.
 - **Cost:** A member now replies to every status query that it is asked, with 9 bytes for each that it cannot tell (wire version 20).

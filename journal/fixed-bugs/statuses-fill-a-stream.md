@@ -1,5 +1,7 @@
 # Status queries for a dead shard held up a stream's other requests
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `queries_for_a_dead_shard_do_not_pile_up` and `a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer`, in the simulator.
 - **Cost:** Once a lane has had 256 queries waiting for a shard that is down, and one has reached its deadline, it refuses that shard's statuses at once whenever 256 are waiting, until a leader answers. That includes those which a surviving follower could have given. The first 3 s of an outage can still fill a stream, once.

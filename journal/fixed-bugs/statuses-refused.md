@@ -1,5 +1,7 @@
 # The status of an acked payment was refused during an election, or as `overloaded`
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `an_acked_payment_is_reported_while_its_home_elects_a_leader` and `an_acked_payment_is_reported_late_and_not_refused_as_overloaded` in the simulator. `a_follower_that_is_behind_says_nothing_of_a_payment` and `a_follower_that_contradicts_the_archive_says_nothing_of_a_payment` guard the fix.
 - **Cost:** Two new messages, in wire version 19. A query that only a leader can answer now waits 3 s for a shard that is down, where it was refused at once. A late query is sent to every member, at intervals that double.

@@ -1,5 +1,7 @@
 # `--old-cluster-is-stopped` was believed while the whole cluster answered
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `the_word_that_a_running_cluster_is_stopped_is_refused_and_changes_nothing` and `a_cluster_that_has_started_again_since_its_plan_gets_no_successor`.
 - **Cost:** Such a plan takes 16 s longer.

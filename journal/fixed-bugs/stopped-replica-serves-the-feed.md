@@ -1,5 +1,7 @@
 # A replica that had stopped for another history went on serving the feed
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_replica_that_has_stopped_for_a_fork_gives_the_feed_none_of_its_payments` and `the_feed_follows_the_archive_and_not_a_shard_that_contradicts_it`. Both fail without the fix.
 - **Cost:** A replica that has just started gives the feed and look-ups nothing from its spool until it has caught up. The reader is served by another replica or by the archive, or is told `unavailable`.

@@ -1,5 +1,7 @@
 # A store that lost a dead node's marks did not get them back
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_has_lost_the_marks_of_a_dead_node_does_not_answer_without_them`, `each_store_in_turn_loses_the_marks_of_a_dead_node_and_gets_them_back` and
   `a_start_on_an_old_disk_gives_a_store_the_marks_that_it_has_lost_and_not_just_its_own` in the archive's tests; `a_new_node_does_not_believe_a_replaced_store_before_the_others_do` on real nodes.

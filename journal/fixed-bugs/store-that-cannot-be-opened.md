@@ -1,5 +1,7 @@
 # One damaged `epoch.json` stopped all archiving, and kept a new node from starting
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_damage_keeps_from_opening_is_repaired_and_stops_no_node_with_an_empty_disk`
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A stray file stopped a node at every start
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `stray_files_and_folders_stop_no_node_witness_or_store`, which litters every folder of the nodes, the witnesses and the stores.
 - **Cost:** One `stat` for each file that is listed.

@@ -1,5 +1,7 @@
 # A stray file in a store was taken for a damaged note
 
+Subject: The archive
+
 - **Outcome:** Fixed, in cc6b848d.
 - **Test:** `stray_files_and_folders_stop_no_node_witness_or_store`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A sweep with a lost receipt never ended
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_sweep_blames_a_receipt_that_is_lost_for_good`, in Rust and Python.

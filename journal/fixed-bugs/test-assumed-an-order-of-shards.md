@@ -1,5 +1,7 @@
 # A test of refunds assumed an order between two shards' timestamps
 
+Subject: Testing
+
 - **Outcome:** Fixed. The test was wrong.
 - **Test:** `test_refunds_never_exceed_the_payment`
 - **Cost:** None.

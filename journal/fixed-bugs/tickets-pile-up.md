@@ -1,5 +1,7 @@
 # Copies of one payment piled tickets on its claim, and deposed leaders
 
+Subject: Claims and rivals
+
 - **Outcome:** Fixed.
 - **Test:** `copies_of_one_payment_do_not_pile_up_on_its_claim` in the simulator, and `a_crowded_claim_takes_no_more_tickets_but_the_oldest` in the ledger's tests.
 - **Cost:** One more table operation at the leader when a Claim is queued, and when it is applied; this was not measured. With more than 32 copies of a payment under way, further ones may be told `overloaded`.

@@ -1,5 +1,7 @@
 # Two rival marks and a restart of the third witness stop a group for good
 
+Subject: Witnesses
+
 - **Outcome:** Fixed, as far as is possible. The group needs `tollgate witness abandon`, and no longer a restore.
 - **Test:** `that_word_also_decides_between_rival_marks_after_the_third_witness_has_restarted`, in the simulator's `witnessed` tests.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # Two tills took one invoice, if its two payments had one timestamp
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `copies_agree_on_the_head_in_whichever_order_the_payments_of_one_timestamp_come`.

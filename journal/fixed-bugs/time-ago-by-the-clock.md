@@ -1,5 +1,7 @@
 # `feed --since 10min` left out payments after an outage
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_time_ago_counts_from_the_ledgers_present_and_not_from_the_readers_clock`
 - **Cost:** Such a command waits until every shard of its range answers.

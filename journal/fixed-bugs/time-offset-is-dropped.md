@@ -1,5 +1,7 @@
 # `feed` and `restore plan` read a time with a fraction and an offset as UTC
 
+Subject: The feed
+
 - **Outcome:** Fixed.
 - **Test:** `a_time_is_the_instant_that_it_names_or_is_refused`.
 - **Cost:** A time with no offset, which was taken for UTC, is refused.

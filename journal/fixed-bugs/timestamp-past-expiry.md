@@ -1,5 +1,7 @@
 # A payment was accepted with a timestamp past its expiry
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `no_payment_gets_a_timestamp_past_its_expiry`, and the simulator's check of every timestamp.
 - **Cost:** Such a payment is answered `expiring` until its home's own time has passed the expiry. So a shard whose time is ahead can now refuse payments at other homes, which is why [its lead is limited](two-clocks-ahead.md).

@@ -1,5 +1,7 @@
 # A token could fill the ledger with small coins
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed. The way of counting was [replaced later](quota-of-coins-miscounts.md).
 - **Test:** `one_token_cannot_fill_the_ledger_with_small_coins` in the cluster tests.
 - **Cost:** A token with a rate limit that has added nearly every coin is refused further growth at 72% of the memory limit, and not at 90%. No alarm is raised until 85%. A shard logs one small write for each 1,024 coins of growth.

@@ -1,5 +1,7 @@
 # `TOLLGATE_TOKEN_FILE` overrode `--token`
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `a_token_in_a_flag_overrides_those_of_the_environment`.
 - **Cost:** Giving both `--token` and `--token-file` is now an error.

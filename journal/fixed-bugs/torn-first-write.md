@@ -1,5 +1,7 @@
 # A power cut in a node's very first write later costs it every replica
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `a_power_cut_in_the_very_first_write_leaves_nothing_behind` and `power_cuts`, in the storage's tests.
 - **Cost:** None.

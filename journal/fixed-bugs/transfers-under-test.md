@@ -1,5 +1,7 @@
 # A payout began without the money, and four other faults of transfers
 
+Subject: The index and webhooks
+
 - **Found by:** a tester (a model) who had written none of them.
 - **Outcome:** Fixed. No release had them. No key paid twice at a true index.
 - **Test:** See the table.

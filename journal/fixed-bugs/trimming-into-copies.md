@@ -1,5 +1,7 @@
 # Shards dropped their records into copies of the archive
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores`, `two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores` and
   `a_shard_whose_last_segment_every_store_has_lost_archives_again_once_the_loss_is_accepted` on real nodes; `old_copies_of_every_store_take_no_segment_and_no_sealed_file`,

@@ -1,5 +1,7 @@
 # A hung process that woke beside an old disk could lose what its stand-in had acked
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_twin_beside_an_old_disk_loses_no_answer`, `a_new_leader_inherits_no_shortcut_with_a_new_start` and `one_store_gives_the_shortcut_back_and_it_is_then_passed_on`, with the planted bugs `shortcut-with-new-start` and `inherit-with-new-start`.
 - **Cost:** Each restart of a voter costs its shards a round, [unless its machine has stayed up](restart-in-an-outage.md). A shard whose voter reboots while every store is down answers nothing until one is back. A leader's envelopes grow by 9 bytes.

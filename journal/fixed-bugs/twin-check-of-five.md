@@ -1,5 +1,7 @@
 # The simulator's check of twins accused a voter that a rejoin may do without
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** The attack `twin-beside-silent-voter`, and `a_fifth_voter_that_rejoins_on_its_backlog_cannot_know_of_a_stand_in`.
 - **Cost:** None. The fault was in the check, and the nodes are unchanged.

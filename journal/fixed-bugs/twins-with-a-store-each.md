@@ -1,5 +1,7 @@
 # Twins that each reach one store stop their shards for good
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). The third witness decides.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `the_third_witness_decides_between_twins_that_each_reached_one`.
 

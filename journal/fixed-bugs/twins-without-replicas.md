@@ -1,5 +1,7 @@
 # Twins of a node without replicas both went on
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `the_earlier_twin_of_a_node_without_replicas_exits`, in the cluster tests.
 - **Cost:** Such a node calls the other address, for up to 5 s, before it takes its place in the directory back.

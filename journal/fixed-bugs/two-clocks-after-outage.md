@@ -1,5 +1,7 @@
 # Two clocks alone could not show that a shard is hours behind
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow` in the simulator, on three nodes and on six.
 - **Cost:** Eight bytes in each reply of a witness.

@@ -1,5 +1,7 @@
 # Two wrong clocks took ledger time ahead, and payments expired at once
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `two_clocks_that_jump_ahead_are_not_followed_while_the_third_stays`, `a_right_clock_that_falls_silent_still_shows_that_the_others_have_jumped`, `a_shard_whose_clocks_are_all_ahead_stays_near_the_median_of_the_cluster`. `after_an_outage_ledger_time_catches_up_past_one_slow_clock` guards against the opposite mistake.
 - **Cost:** The directory's updates are nine bytes longer (wire version 19). If a shard is over a minute behind, and a new leader finds ledger time within 30 s of one slow clock, ledger time lags until the clock is set, [unless other nodes outvote that clock](one-clock-holds-time-back.md). That refuses nothing.

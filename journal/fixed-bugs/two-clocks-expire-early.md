@@ -1,5 +1,7 @@
 # Two wrong clocks of six expired payments early
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `two_clocks_of_six_do_not_take_ledger_time_ahead` in the simulator, and `two_clocks_of_six_are_not_followed_whichever_others_are_silent` in the lane.
 - **Cost:** Ledger time may go by a witness's last reply, and so lag by up to 200 ms more. No format has changed.

@@ -1,5 +1,7 @@
 # A last write that was lost together with its copy cost a node all its replicas
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `a_last_write_that_is_lost_with_its_copy_spares_the_replicas_that_it_did_not_touch`, `a_last_write_that_is_damaged_in_both_places_keeps_its_vote_or_after_a_power_cut_leaves_a_doubt` and
   `damage_to_any_two_of_the_files_beside_a_sound_log_costs_no_replica`.

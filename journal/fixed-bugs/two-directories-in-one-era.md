@@ -1,5 +1,7 @@
 # After a loss was accepted at former members by mistake, nodes never returned to the true directory
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `nodes_return_to_the_true_directory_after_a_loss_was_accepted_at_former_members`, in the directory's tests.
 - **Cost:** Views and reports grow by four bytes.

@@ -1,5 +1,7 @@
 # Two equal payments had one ID, and the payee was paid once
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the SDKs (a model).
 - **Outcome:** Fixed, in `proposal`, the wallet and all four SDKs.
 - **Test:** `two_drafts_that_are_alike_are_two_payments_unless_they_are_made_repeatable`, and its like in Python, Go and TypeScript.

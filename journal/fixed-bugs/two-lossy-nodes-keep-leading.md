@@ -1,5 +1,7 @@
 # With five replicas, two nodes with lossy links kept leading
 
+Subject: Overload and slow machines
+
 - **Outcome:** Fixed.
 - **Test:** `among_five_voters_one_good_link_is_too_few` and `a_fault_is_shared_only_if_no_sound_majority_is_left`, in the mesh. They test the new rule, so only the tester's script was seen to fail first.
 - **Cost:** None. With three replicas the rule is the same as before.

@@ -1,5 +1,7 @@
 # In a group of four, one old disk could give a term two leaders
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `two_of_four_do_not_cover_for_a_silent_voter`.
 - **Cost:** A shard of five replicas that has dropped one waits for every other voter when a replica restarts, as it used to.

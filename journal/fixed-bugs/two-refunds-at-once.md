@@ -1,5 +1,7 @@
 # Two refunds at once exceeded their payment
 
+Subject: SDKs and the wallet
+
 - **Found by:** its developers (models), who only documented it. An independent tester of a shop's tools (a model) then showed it.
 - **Outcome:** Fixed.
 - **Test:** `two_copies_that_refund_at_once_do_not_exceed_the_payment`, and Python's `test_two_refunds_that_are_made_at_once_are_rivals`.

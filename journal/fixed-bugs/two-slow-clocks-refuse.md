@@ -1,5 +1,7 @@
 # Two slow clocks of six got every payment refused
 
+Subject: Time and expiry
+
 - **Outcome:** Fixed.
 - **Test:** `two_slow_clocks_of_six_neither_refuse_payments_nor_stop_ledger_time`, in the simulator.
 - **Cost:** None.

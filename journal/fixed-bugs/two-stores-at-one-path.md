@@ -1,5 +1,7 @@
 # Two stores at one path gave two restored clusters
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `two_stores_at_one_path_are_not_taken_for_one`.
 - **Cost:** A copy of a store no longer passes for it, so restoring from a backup takes `--nothing-else-survives`.

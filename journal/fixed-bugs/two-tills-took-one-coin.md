@@ -1,5 +1,7 @@
 # Two copies of a wallet took one coin for one invoice
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of a shop's tools (a model).
 - **Outcome:** Fixed.
 - **Test:** `two_tills_take_an_invoice_once_whichever_coins_they_are_shown`.

@@ -1,5 +1,7 @@
 # In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_disk_that_has_logged_a_split_but_not_applied_it_votes_for_the_new_shard`, which tests the rule alone. We did not stage it on real disks.
 - **Cost:** None.

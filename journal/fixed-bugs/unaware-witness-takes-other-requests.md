@@ -1,5 +1,7 @@
 # A witness that had yet to learn of removals took a removed node's other requests
 
+Subject: Tokens and security
+
 - **Outcome:** Fixed.
 - **Test:** `hearing` in the witness's tests. Three of its four failed before, as described below. The fourth shows that a sound node still stops a reverted witness.
 - **Cost:** `tollgate upgrade` waits for a witness that has heard neither a store nor two nodes. Nothing else waits longer than it did.

@@ -1,5 +1,7 @@
 # Nothing bounded the number of splits
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `splits_end_before_a_node_has_more_replicas_than_it_can_run`, in the directory's tests.
 - **Cost:** A shard on a node with 2,048 replicas grows beyond `split_coins` until nodes are added.

@@ -1,5 +1,7 @@
 # One zone could hold half of the archive's panel
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `most_of_the_panel_outlives_any_zone_however_uneven_the_zones_are`.
 - **Cost:** With three zones of which two have a single node, the panel has three nodes.

@@ -1,5 +1,7 @@
 # Under the systemd unit, nothing was archived to a shared directory
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `under_the_units_umask_other_users_of_the_group_can_use_the_archive`, in the cluster's tests.
 - **Cost:** The group `tollgate` needs the same number on every machine.

@@ -1,5 +1,7 @@
 # The routine checks took an unmounted store for a damaged file
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `an_unmount_in_a_pass_is_no_damage_and_has_no_file_skipped`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A view's version did not say which history of the directory it came from
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_revocation_reaches_a_node_that_alone_was_ahead_and_returns_late`, `a_token_that_was_issued_in_lost_changes_is_void_everywhere`, `a_former_member_that_has_passed_the_true_version_cannot_bring_a_revoked_token_back`
   and `a_view_from_a_former_member_spreads_to_no_peer_and_the_true_directory_replaces_it`, in the directory's tests.

@@ -1,5 +1,7 @@
 # Damaged rows that nobody read stayed damaged for long
 
+Subject: The archive
+
 - **Outcome:** Fixed. [Damage to every store between two reads](../limits/damage-between-reads.md) cannot be.
 - **Test:** Those in `tests/archive/scrub.rs` of `tollgate-archive`, above all `each_file_is_read_within_the_limit_whatever_the_size_and_however_often_nodes_restart`.
   The cluster test `an_alarm_lasts_while_files_are_overdue_to_be_read_back`.

@@ -1,5 +1,7 @@
 # A file that a store could list but not read was never repaired
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `archive/rotten_files.rs`.
 - **Cost:** A failed read of a permanent file takes a listing and a second read.

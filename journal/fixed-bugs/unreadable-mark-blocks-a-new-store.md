@@ -1,5 +1,7 @@
 # One unreadable `watermark` kept a replaced store from passing, with no alarm
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_small_file_that_cannot_be_read_is_mended_and_holds_up_no_comparison`.
 - **Cost:** A small file whose read fails costs a listing and two more reads.

@@ -1,5 +1,7 @@
 # A node that could not read which stores it had used believed a fork
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `a_node_that_cannot_read_which_stores_it_knew_believes_only_those_that_another_does`.
 - **Cost:** If the file is damaged at every node, nothing is archived until an operator deletes it. Payments go on.

@@ -1,5 +1,7 @@
 # After a false vouch, a replica stops for entries of which no client was told
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). An entry without a mark was never applied, and Raft overwrites it.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `a_word_that_was_never_marked_may_be_forgotten`; attack `unmarked-fork`.
 

@@ -1,5 +1,7 @@
 # After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `after_a_power_cut_no_damage_to_the_log_loses_an_acknowledged_write_unreported`, `a_write_is_acknowledged_only_once_a_second_file_has_synced_it`, and the cluster tests
   `writes_that_vanish_after_a_power_cut_are_put_back_or_missed` and `a_write_that_is_torn_by_a_power_cut_costs_nothing`.

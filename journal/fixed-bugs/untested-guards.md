@@ -1,5 +1,7 @@
 # Thirteen guards could be deleted without failing a test
 
+Subject: Testing
+
 - **Outcome:** Fixed.
 - **Test:** see the table.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # After a long outage of the index, one failed round dropped deliveries that were never tried
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `deliveries_outlast_a_failure_after_days_without_an_index_and_a_clock_that_is_set_back` and `only_failures_without_a_gap_add_up`.
 - **Cost:** The queue of a webhook whose token is never renewed is never given up.

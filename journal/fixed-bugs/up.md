@@ -1,5 +1,7 @@
 # `up` overwrote a plan, disturbed a running cluster, and named only one node
 
+Subject: Operations
+
 - **Outcome:** Fixed.
 - **Test:** `up_does_not_overwrite_a_plan`, `a_second_up_leaves_the_first_alone`, `the_advice_of_up_outlasts_its_first_node`.
 - **Cost:** None.

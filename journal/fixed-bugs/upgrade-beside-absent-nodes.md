@@ -1,5 +1,7 @@
 # The upgrade from 657d967a went wrong beside absent nodes
 
+Subject: Upgrades
+
 - **Outcome:** Fixed.
 - **Test:** `every_group_begins_with_a_majority_of_running_nodes` and `a_look_does_not_wait_long_for_a_node_that_hangs`.
 - **Cost:** If so many nodes are down that no order of them helps, the running ones begin with all the shards.

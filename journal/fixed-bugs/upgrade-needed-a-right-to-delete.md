@@ -1,5 +1,7 @@
 # The upgrade from 657d967a needed a right that no page gives
 
+Subject: Upgrades
+
 - **Outcome:** Fixed. No release had the bug.
 - **Test:** `a_note_that_is_absent_needs_no_deletion`.
 - **Cost:** Two reads of each store.

@@ -1,5 +1,7 @@
 # `upgrade` said "The upgrade is finished", and had raised no format
 
+Subject: Upgrades
+
 - **Outcome:** Fixed.
 - **Test:** the end of `what_657d967a_has_stored_comes_whole_through_the_upgrade`.
 - **Cost:** One listing.

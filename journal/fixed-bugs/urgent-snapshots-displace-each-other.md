@@ -1,5 +1,7 @@
 # Three urgent snapshots from slow disks displaced each other for ever
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `three_urgent_snapshots_from_slow_disks_do_not_displace_each_other`, on bare Raft groups. Without the fix, none of the three had arrived after 320 s. With it, all have within 48 s.
 - **Cost:** An urgent fetch that has been displaced once keeps its place on its next try, for up to 30 s without a piece. If both of a lane's places are held in that way, another urgent snapshot that has been displaced too waits for one of them.

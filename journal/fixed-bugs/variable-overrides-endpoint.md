@@ -1,5 +1,7 @@
 # A variable could send both stores to one server
 
+Subject: The archive
+
 - **Outcome:** Fixed.
 - **Test:** `an_endpoint_in_the_settings_wins_over_every_variable`, and `init_refuses_one_store_under_two_names`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A view with 64 leaders that the directory had lost unnoticed could spread
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_view_with_64_leaders_that_were_lost_unnoticed_does_not_spread` and `a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders`, in the directory's tests.
   `a_confirmed_voter_disputes_a_token_that_was_lost_with_a_move_and_64_leaders`, in the cluster tests.

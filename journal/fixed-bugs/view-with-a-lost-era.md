@@ -1,5 +1,7 @@
 # A view of an era that the directory has lost unnoticed can spread
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). There are no eras, and views do not cross clusters.
 - **Test:** On real processes, `a_disk_of_the_old_cluster_brings_no_token_and_no_view_into_the_new_one`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forgotten-directory`.
 

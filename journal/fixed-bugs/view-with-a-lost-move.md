@@ -1,5 +1,7 @@
 # A node that knew of a move which the directory had lost never followed the directory again
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked` and `a_node_that_knows_of_a_lost_move_follows_the_directory_once_the_loss_is_accepted`, in the cluster tests.
   `a_view_with_a_lost_move_is_replaced_once_the_loss_is_accepted`, `a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders` and `a_view_with_a_move_that_was_lost_unnoticed_does_not_spread`, in the directory's tests.

@@ -1,5 +1,7 @@
 # A shard that lacks a voter answers nothing while a store is down
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A voter, a witness and every store may be down together.
 - **Test:** On real processes, `a_shard_that_lacks_a_voter_goes_on_while_every_store_is_down` and the scenario `zone-and-store`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `zone-and-archive`.
 

@@ -1,5 +1,7 @@
 # A vouch for one loss of marks excused the next
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Nothing excuses a missing mark.
 - **Test:** On real processes, `a_cluster_that_goes_back_whole_refuses_if_the_archive_has_lost_the_marks`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `lost-twice`.
 

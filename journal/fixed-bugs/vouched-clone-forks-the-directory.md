@@ -1,5 +1,7 @@
 # A vouched clone forks the directory, and both sides confirm changes
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). The directory commits through them too.
 - **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forked-directory`.
 

@@ -1,5 +1,7 @@
 # Leaders that waited behind another's hung round did not hand over
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `every_leader_of_a_host_whose_exchange_hangs_hands_over`, on bare Raft groups. It fails without the fix.
 - **Cost:** While one store hangs, a shard that has waited a second behind another's exchange now refuses requests until that exchange ends, which takes up to 1.5 s more. It used to let them wait.

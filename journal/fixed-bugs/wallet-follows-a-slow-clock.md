@@ -1,5 +1,7 @@
 # After a restore, one slow clock got every payment of a wallet rejected
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the SDKs (a model), with a node that was ten minutes slow.
 - **Outcome:** Fixed.
 - **Test:** `a_slow_clock_is_found_out_although_a_restore_hides_every_expiry`.

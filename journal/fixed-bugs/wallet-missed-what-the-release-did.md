@@ -1,5 +1,7 @@
 # An upgraded wallet missed some of what 1.0.0 had done
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `refunds_from_the_coins_of_invoice_keys_count_also_if_an_earlier_release_made_them`, `a_copy_receives_no_coin_that_an_earlier_release_has_refunded_from_another` and `a_receive_that_was_killed_under_an_earlier_release_is_not_blamed_on_a_copy`.

@@ -1,5 +1,7 @@
 # A wallet with only its key, or an old backup, said `balance 0`
 
+Subject: SDKs and the wallet
+
 - **Outcome:** Fixed.
 - **Test:** `a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot`.
 - **Cost:** See [the times](#times). The nodes read every new payment for a search, so on a ledger that is busier than `feed_rate` allows, a search does not end. That needs an index by owner.

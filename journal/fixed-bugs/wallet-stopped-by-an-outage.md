@@ -1,5 +1,7 @@
 # A wallet paid no request and took no invoice while any shard or the archive was down
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the wallet's fixes (a model). It came with [the rule for doing a thing once](../decisions/once-in-the-wallet.md).
 - **Outcome:** Fixed for requests, in a wallet that [has searched once](../open-bugs/wallet-needs-the-index.md).
 - **Test:** `one_copy_goes_on_without_the_feed_and_the_other_waits_for_it`, `copies_do_nothing_twice_while_the_feed_comes_and_goes` and `wallets_that_have_searched_once_go_on_without_the_feed`.

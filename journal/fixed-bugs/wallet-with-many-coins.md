@@ -1,5 +1,7 @@
 # A wallet with 500,000 coins never got a balance
 
+Subject: SDKs and the wallet
+
 - **Found by:** an independent tester of the clients (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_complete_search_needs_no_look_up_for_each_coin`.

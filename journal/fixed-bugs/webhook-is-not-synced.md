@@ -1,5 +1,7 @@
 # With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `a_confirmed_webhook_outlasts_a_kill_of_a_server_that_commits_lazily`.
 - **Cost:** On such a server, setting a webhook waits for the disk.

@@ -1,5 +1,7 @@
 # While one store was down or one node hung, webhooks were confirmed and listed without their copies
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Outcome:** Fixed.
 - **Test:** `a_webhook_that_is_set_while_a_store_is_down_outlasts_its_database`, `no_webhook_is_changed_while_no_store_takes_its_copy` and `a_locker_keeps_a_value_that_its_writer_has_not_seen`.

@@ -1,5 +1,7 @@
 # A dump, a listing in no order or a new epoch could lose a webhook or its payments
 
+Subject: The index and webhooks
+
 - **Found by:** a reviewer of the known wrong answers (a model).
 - **Outcome:** Fixed by [the log of webhooks](../decisions/log-of-webhooks.md).
 - **Test:** `of_a_database_and_a_dump_the_later_stands`, `a_large_locker_is_listed_whole`, `a_start_holds_only_in_its_own_epoch_whenever_the_database_learns_of_the_hook`, `a_process_that_was_paused_sends_nothing_from_a_database_that_was_put_back_meanwhile` and `the_secret_that_a_late_request_has_replaced_outlasts_the_database`.

@@ -1,5 +1,7 @@
 # A webhook that was newer than the backup of its database was lost with that database
 
+Subject: The index and webhooks
+
 - **Found by:** a reviewer of the manual (a model).
 - **Outcome:** Fixed.
 - **Test:** `webhooks_outlast_an_old_or_empty_database_without_a_backup`, and `sdk/amid_faults.py` with each SDK.

@@ -1,5 +1,7 @@
 # Webhooks stopped after the index's clock was set back
 
+Subject: The index and webhooks
+
 - **Outcome:** Fixed.
 - **Test:** `deliveries_outlast_a_failure_after_days_without_an_index_and_a_clock_that_is_set_back`.
 - **Cost:** Processes whose clocks differ by over 20 s may repeat deliveries.

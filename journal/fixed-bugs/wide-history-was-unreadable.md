@@ -1,5 +1,7 @@
 # An owner with very large payments could not read its history
 
+Subject: The index and webhooks
+
 - **Found by:** an independent tester of the answers (a model).
 - **Outcome:** Fixed.
 - **Test:** `pages_of_large_payments_are_short_and_leave_none_out`.

@@ -1,5 +1,7 @@
 # A burst of wide sweeps took a node past its memory limit
 
+Subject: Disks and memory
+
 - **Outcome:** Fixed.
 - **Test:** `wide_sweeps_are_admitted_by_their_claims_and_leave_room_for_others`
 - **Cost:** A node with four cores works on at most 15 payments of 2,048 inputs at once, and tells the rest `overloaded`. Payments of up to eight inputs count as before.

@@ -1,5 +1,7 @@
 # `witness remove` failed at a node of 1.0.0, although it had removed the witness
 
+Subject: Upgrades
+
 - **Outcome:** Fixed.
 - **Test:** `the_wait_for_a_removal_ends_at_a_node_of_the_first_release`.
 - **Cost:** None.

@@ -1,5 +1,7 @@
 # A witness that was seated during an outage of the archive blocked the next full start
 
+Subject: Witnesses
+
 - **Outcome:** Fixed.
 - **Test:** `a_witness_that_was_seated_during_an_outage_writes_its_first_copy_after_a_restart`.
 - **Cost:** A backup of a witness from before its first copy is believed if every store has since lost that copy.

@@ -1,5 +1,7 @@
 # Witnesses used stores that a restore had left behind, and then stopped the cluster
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `a_witness_begins_no_copy_in_a_store_that_a_restore_left_behind_unless_another_is_an_original`.
 - **Cost:** Two more calls to a store in which a witness finds no copy. A restored cluster whose witnesses have only the old stores takes no payment until they get the new ones.

@@ -1,5 +1,7 @@
 # An old node that woke after a restore broke the ended epoch in every store
 
+Subject: Restores and audits
+
 - **Outcome:** Fixed.
 - **Test:** `an_old_node_that_wakes_and_writes_a_stale_idle_mark_harms_nothing`
 - **Cost:** About 20 bytes in `epoch.json` for each old shard.

@@ -1,5 +1,7 @@
 # A node that had hung ousted its replacement
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `a_process_that_has_hung_while_its_replicas_were_rebuilt_does_not_oust_its_stand_in`, `neither_of_two_processes_of_one_node_is_left_deaf` and `a_superseded_process_that_is_restarted_does_not_oust_its_successor`.
 - **Cost:** After a start on an old disk, a lane that has no replica may take 2 s longer to join a group. A process on a disk that is two starts old exits needlessly if it is cut off, and its replicas are rebuilt, before it has met all of its groups.

@@ -1,5 +1,7 @@
 # A validator that woke while its replacement was paused ousted that
 
+Subject: Replication, splits and moves
+
 - **Outcome:** Fixed.
 - **Test:** `so_it_does_if_the_later_one_was_paused_when_it_woke`, in the cluster tests of twins.
 - **Cost:** The earlier twin of a node without replicas exits 4 s later than it did. One whose twin is silent calls that address twice a second, until it gets a replica or restarts.

@@ -1,5 +1,7 @@
 # One simulated run answered `not_found` wrongly after an accepted loss
 
+Subject: Recovery before witnesses
+
 - **Outcome:** Fixed.
 - **Test:** None fails without the fix. `no_status_is_wrong_in_a_run_with_an_accepted_loss` runs the seed, but the seed had taken another course before the fix was made.
 - **Cost:** A leader that is leaving its group stays until it has judged an old tail.

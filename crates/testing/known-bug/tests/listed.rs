@@ -74,6 +74,7 @@ fn a_bug_is_filed_as_open_exactly_if_its_entry_says_so() {
 fn each_index_lists_every_entry() {
     for folder in ["decisions", "open-bugs", "limits", "fixed-bugs", "retired"] {
         let index = fs::read_to_string(project("journal").join(folder).join("README.md")).unwrap();
-        assert_eq!(between(&index, "](", ".md)"), entries(folder, |_| true), "run scripts/index-journal");
+        let listed = index.lines().flat_map(|line| between(line, "](", ".md)")).collect::<BTreeSet<_>>();
+        assert_eq!(listed, entries(folder, |_| true), "run scripts/index-journal");
     }
 }
