@@ -31,6 +31,8 @@ pub const MAX_BATCH_REQUESTS: usize = 16_384;
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
 /// A node that states this much slowness asks clients to use it only if no other will do.
 pub const LAST_RESORT_SLOWNESS_US: u32 = 500_000;
+/// A node that is catching up states this much. It comes after even a last resort, and clients keep another link in its place.
+pub const CATCHING_UP_SLOWNESS_US: u32 = 10_000_000;
 
 /// A message that is valid protobuf, but breaks the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

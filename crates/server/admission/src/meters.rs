@@ -32,6 +32,10 @@ pub struct Meters {
     pub present_slowness_us: AtomicU32,
     /// How long input must expect to wait for the busiest lane.
     pub lane_wait_us: AtomicU32,
+    /// The share of the processor time that the machine has lately wanted and its host has withheld, in percent.
+    pub stolen_percent: AtomicU32,
+    /// How long a request waits at the team's leader if that is another node and starved, and otherwise zero.
+    pub starved_hub_us: AtomicU32,
     /// Whether the node waits far longer for a processor than most of its peers, and so wants no clients.
     pub is_starved: AtomicBool,
     /// Whether it has so much CPU to spare that nothing waits for a larger batch.

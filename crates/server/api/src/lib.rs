@@ -30,7 +30,7 @@ pub use error::ApiError;
 pub use paced::StreamReader;
 pub use server::{ApiServer, Limits};
 pub use service::{JointStreams, LockerCall, RecordRead, Replier, Service};
-pub use tollgate_proto::LAST_RESORT_SLOWNESS_US;
+pub use tollgate_proto::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US};
 pub use tollgate_proto::Tag;
 pub use tollgate_proto::v1::{Leaders, LockerLog, LockerReply, RangeLeader};
 pub use tollgate_proto::v1::{Reservation, Watermark};

@@ -44,6 +44,11 @@ pub fn is_starved(
     far_quicker.len() > others.len() && far_quicker.len() >= fewest
 }
 
+/// The delay of a peer that has lately said that it is starved, or zero.
+pub fn delay_if_starved(now: Now, (peer, heard): (Condition, Now)) -> Slowness {
+    if peer.is_starved && now < heard + COUNTS_FOR { peer.delay() } else { Slowness::default() }
+}
+
 /// The median of the peers that have lately been heard, or zero. Of two it takes the quicker.
 pub fn usual_slowness(now: Now, peers: impl Iterator<Item = (Condition, Now)>) -> Slowness {
     let recent = peers.filter(|&(it, heard)| now < heard + COUNTS_FOR && it.slowness > Slowness::default());

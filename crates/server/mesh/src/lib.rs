@@ -267,6 +267,14 @@ impl Mesh {
         table.teams.team_of(me).is_some_and(|team| team.leader == me && !team.followers.is_empty())
     }
 
+    /// How long a request waits at this node's hub, if that is another node and has lately said that it is starved. Otherwise zero.
+    pub fn delay_of_starved_hub(&self) -> Slowness {
+        let (table, me) = (self.hub.peer_table(), self.hub.config.node);
+        let hub = table.teams.team_of(me).map(|team| team.leader).filter(|&it| it != me);
+        let heard = hub.and_then(|it| table.peers.get(&it)).map(|it| it.last_heard());
+        heard.map(|it| condition::delay_if_starved(self.hub.now(), it)).unwrap_or_default()
+    }
+
     /// The median of what the other hubs have lately stated.
     pub fn slowness_of_hubs(&self) -> Slowness {
         let table = self.hub.peer_table();

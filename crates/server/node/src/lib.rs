@@ -51,6 +51,7 @@ mod service;
 mod slowness;
 mod starting;
 mod steering;
+mod stolen;
 mod superseded;
 mod tokens;
 pub mod upgraded;

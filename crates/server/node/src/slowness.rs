@@ -24,7 +24,7 @@ use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::{NodeId, OwnSlowness, Slowness};
 
 use crate::{bad_link::BadLinkMemory, config::NETWORK_THREAD, lanes::CROWDED, lanes::Lanes};
-use crate::{onset::Onset, partners::own_groups, view::SharedView};
+use crate::{onset::Onset, partners::own_groups, stolen::StolenTime, view::SharedView};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -65,12 +65,14 @@ pub fn measure(
         lanes
             .set_slowness(OwnSlowness { of_busy_leaders: is_loaded.then(|| mesh.slowness_of_hubs()), ..own });
     };
-    let (mut usual, mut watch) = (None, None);
+    let (mut usual, mut watch, mut stolen) = (None, None, StolenTime::default());
     loop {
         watch = has_team_leaders(&view.current())
             .then(|| watch.take().unwrap_or_else(|| OnsetWatch::new(storage)));
         let sleeper = mean_lateness(|late| {
             meters.has_followers.store(mesh.has_followers(), Relaxed);
+            meters.starved_hub_us.store(mesh.delay_of_starved_hub().0, Relaxed);
+            meters.stolen_percent.store((100.0 * stolen.share(Instant::now())) as u32, Relaxed);
             if let Some((watch, usual)) = watch.as_mut().zip(usual)
                 && let Some(own) = watch.wake(late, usual, storage)
             {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tollgate_admission::Meters;
-use tollgate_api::{LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
+use tollgate_api::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
 use tollgate_directory::View;
 use tollgate_topology::{NodeId, Route, Slowness, Team, Teams};
 
@@ -17,6 +17,12 @@ const LANE_WAITS: u32 = 4;
 const OF_A_CROWDED_LEADER_US: u32 = 3_000;
 /// A follower that has just been elected still has its clients, and its team cannot wait for them to leave by steps.
 const LONGEST_QUEUE_OF_A_LEADER: Duration = Duration::from_millis(3);
+/// Any node can take a payment, but only this one can serve its replicas. So it adds this if its host withholds half of the time that
+/// it wants, and more or less by the square of withheld to granted. Unlike a refusal, that cannot overload the others when many are starved.
+const AT_HALF_STOLEN_US: u32 = 12_000;
+const MOST_STOLEN_PERCENT: u32 = 75;
+/// A follower's payments pass its team's leader on the way out and back. That takes time from a starved leader's shards.
+const HUB_WAITS: u32 = 2;
 /// Clients count four times the slowness, and a request waits in the queue only once.
 const QUEUE_ONE_IN: u32 = 4;
 /// Requests wait this long for a batch of signatures even on a node that keeps up.
@@ -52,8 +58,9 @@ pub fn leaders(view: &View) -> Leaders {
 
 pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
     let (is_team_leader, queue) = (meters.has_followers.load(Relaxed), meters.recent_queue.lock().at(now));
-    let is_unfit = meters.is_starved.load(Relaxed) || meters.is_catching_up.load(Relaxed);
-    if is_unfit || (is_team_leader && queue > LONGEST_QUEUE_OF_A_LEADER) {
+    if meters.is_catching_up.load(Relaxed) {
+        return if off("behind") { LAST_RESORT_SLOWNESS_US } else { CATCHING_UP_SLOWNESS_US };
+    } else if meters.is_starved.load(Relaxed) || (is_team_leader && queue > LONGEST_QUEUE_OF_A_LEADER) {
         return LAST_RESORT_SLOWNESS_US;
     }
     let wait_us = meters.lane_wait_us.load(Relaxed);
@@ -61,8 +68,20 @@ pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
         true => OF_A_CROWDED_LEADER_US + 2 * LANE_WAITS * wait_us,
         false => LANE_WAITS * wait_us,
     };
-    let of_queue = Slowness::from(queue / QUEUE_ONE_IN);
-    meters.slowness_us.load(Relaxed).saturating_add(of_lane_us).saturating_add(of_queue.0)
+    let stolen = meters.stolen_percent.load(Relaxed).min(MOST_STOLEN_PERCENT);
+    let parts_us = [
+        meters.slowness_us.load(Relaxed),
+        of_lane_us,
+        Slowness::from(queue / QUEUE_ONE_IN).0,
+        u32::from(!off("stolen")) * AT_HALF_STOLEN_US * stolen.pow(2) / (100 - stolen).pow(2),
+        meters.starved_hub_us.load(Relaxed).saturating_mul(u32::from(!off("hub")) * HUB_WAITS),
+    ];
+    parts_us.into_iter().fold(0, u32::saturating_add).min(LAST_RESORT_SLOWNESS_US)
+}
+
+fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TG_OFF").unwrap_or_default());
+    OFF.contains(name)
 }
 
 /// How long the node waits between its writes to clients, and asks them to wait between small batches. A packet costs a small node as

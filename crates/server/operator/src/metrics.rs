@@ -124,11 +124,17 @@ impl Snapshot {
             "How many more files the process may open",
             process::limits::spare_files(),
         )?;
-        let slowness_s = f64::from(self.node.gauges.admission.meters().slowness_us.load(Relaxed)) / 1e6;
+        let meters = self.node.gauges.admission.meters();
+        let slowness_s = f64::from(meters.slowness_us.load(Relaxed)) / 1e6;
         page.seconds(
             "slowness_seconds",
             "How late the node's threads run, plus how long a sync takes",
             slowness_s,
+        )?;
+        page.gauge(
+            "stolen_percent",
+            "How much of the processor time that the machine wants its host withholds",
+            meters.stolen_percent.load(Relaxed).into(),
         )?;
         page.gauge(
             "full",

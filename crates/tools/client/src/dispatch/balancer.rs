@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
-use tollgate_proto::LAST_RESORT_SLOWNESS_US;
+use tollgate_proto::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US};
 
 use crate::Endpoint;
 
@@ -85,6 +85,7 @@ pub(super) struct Balancer {
 struct Record {
     latency: Average,
     slowness_s: f64,
+    is_catching_up: bool,
     stated_at: Option<Instant>,
     /// Whether the node states its slowness when it is asked to, and since when it has owed that.
     can_be_asked: bool,
@@ -190,6 +191,11 @@ impl Balancer {
         self.records[endpoint].shunned_until.is_some_and(|until| now < until)
     }
 
+    /// Whether the node said so when it last stated its slowness.
+    pub fn is_catching_up(&self, endpoint: usize) -> bool {
+        self.records[endpoint].is_catching_up
+    }
+
     /// The latency to expect, in seconds.
     pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
         let latency = &self.records[endpoint].latency;
@@ -221,7 +227,8 @@ impl Balancer {
 
     pub fn note_slowness(&mut self, now: Instant, endpoint: usize, slowness: Duration, came_alone: bool) {
         let record = &mut self.records[endpoint];
-        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
+        record.is_catching_up = slowness.as_micros() >= CATCHING_UP_SLOWNESS_US.into();
+        record.slowness_s = if record.is_catching_up { slowness } else { slowness.min(LONGEST_SAMPLE) }.as_secs_f64();
         (record.stated_at, record.asked_at) = (Some(now), None);
         record.can_be_asked |= came_alone;
         if slowness.as_micros() >= LAST_RESORT_SLOWNESS_US.into() {

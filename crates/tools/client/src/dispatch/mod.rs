@@ -402,7 +402,10 @@ impl<P: Purpose> Dispatcher<P> {
             return;
         }
         match event {
-            LinkEvent::Up => (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now()),
+            LinkEvent::Up => {
+                (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now());
+                self.pool.greet(self.tend_at, endpoint);
+            }
             LinkEvent::Answers { at, advice, responses } => {
                 peer.gather = advice.gather;
                 self.pool.balancer.note_slowness(at, endpoint, advice.slowness, responses.is_empty());

@@ -157,7 +157,7 @@ impl Pool {
         let can_count_on = |it: usize| {
             let Peer { link, is_up, is_unresponsive, failures, opens_at, .. } = &self.peers[it];
             if *is_up || (link.is_none() && now < *opens_at) {
-                return *is_up && !is_unresponsive;
+                return *is_up && !is_unresponsive && !self.balancer.is_catching_up(it);
             }
             let within = OPENS_WITHIN * 4_u32.pow(((opening + failed_before) / links).min(2) as u32);
             opening += 1;
@@ -200,6 +200,7 @@ impl Pool {
         }
         let up = Vec::from_iter(self.up());
         let latencies = Vec::from_iter(up.iter().map(|&it| (it, self.balancer.latency(now, it))));
+        self.review_reliefs(now, &up);
         if now < self.review_at {
             return self.shares.keep_to(&latencies);
         }
@@ -209,11 +210,18 @@ impl Pool {
             let least = up.iter().map(|&it| self.shares.of(it)).fold(1.0, f64::min);
             self.balancer.replace_poor(now, calls_made, &up, |it| self.shares.of(it) <= least);
         }
-        self.review_reliefs(now, &up);
         if calls_made >= self.ask_at_call {
             self.ask_at_call = calls_made + CALLS_PER_ASKING;
             let asked = up.into_iter().filter(|&it| self.balancer.should_ask(now, it));
             asked.filter_map(|it| self.peers[it].link.as_ref()).for_each(Link::ask_slowness);
+        }
+    }
+
+    /// Asks a node for its slowness as soon as its link is up again, since it may have much to catch up with.
+    pub fn greet(&mut self, now: Instant, endpoint: usize) {
+        let Peer { link: Some(link), failures: 1.., .. } = &self.peers[endpoint] else { return };
+        if self.is_balanced && self.balancer.links() > 1 && self.balancer.should_ask(now, endpoint) {
+            link.ask_slowness();
         }
     }
 
@@ -227,7 +235,11 @@ impl Pool {
             (up.len().saturating_sub(1) / 2, ROUTED_RELIEF_FROM_S)
         };
         for &it in up {
-            self.peers[it].relief.review(self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
+            let (relief, gain_s) = (&mut self.peers[it].relief, self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
+            relief.note(gain_s);
+            if now >= self.review_at {
+                relief.review(gain_s);
+            }
         }
     }
 
@@ -315,8 +327,13 @@ impl Pool {
         let can_take = |&it: &usize| {
             self.peers[it].is_up && self.has_room(now, kind, it) && !self.balancer.is_shunned(now, it)
         };
+        let is_spared = |&it: &usize| self.peers[it].relief.spares_stint(calls_made);
         let in_turn = self.shares.in_turn(calls_made).filter(|it| self.is_light() && can_take(it));
         self.last_chosen = match in_turn {
+            Some(it) if is_spared(&it) => {
+                let latency = |&it: &usize| self.balancer.latency(now, it);
+                self.up().filter(can_take).min_by(|a, b| latency(a).total_cmp(&latency(b))).unwrap_or(it)
+            }
             Some(it) if self.is_stalled(now, it) => {
                 let longest_s =
                     self.balancer.latency(now, it) + (now - self.peers[it].heard_at).as_secs_f64();

@@ -4,7 +4,7 @@
 //! been idle, and leave it together. So a client moves only a part of its traffic at each review, in proportion to what it would gain.
 //! See journal/decisions/small-clients.md.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 pub(super) const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// The share that one review moves is the difference in latency over this, but never more than [`LARGEST_STEP`].
@@ -15,6 +15,9 @@ const LARGEST_STEP: f64 = 0.25;
 const GATHERING_STEP: f64 = 0.04;
 /// A light client sends this many requests in a row to one link.
 const STINT: u64 = 128;
+/// Steps take a second or more, in which a starved node's team would fall far behind. So from the first of these gains a part of a
+/// link's requests leaves at once, and from the second all.
+const URGENT_S: Range<f64> = 0.03..0.09;
 
 fn step(difference_s: f64) -> f64 {
     difference_s / (WHOLE_DIFFERENCE_S + difference_s.abs() / LARGEST_STEP)
@@ -78,18 +81,36 @@ fn quickest(links: &[(usize, f64)]) -> Option<(usize, f64)> {
     links.iter().copied().min_by(|a, b| a.1.total_cmp(&b.1))
 }
 
-/// A busy client uses all its links. This is the share of a link's requests that it sends elsewhere, because the node is slow.
+/// The share of a link's requests that a client sends elsewhere, because the node is slow.
 #[derive(Default, Clone, Copy)]
-pub(super) struct Relief(f64);
+pub(super) struct Relief {
+    /// It moves by steps. A light client has [`Shares`] for that.
+    lasting: f64,
+    /// It follows what the nodes state now, and so ends as soon as it has filled the other link.
+    urgent: f64,
+}
 
 impl Relief {
     /// Takes how much quicker another link would be, which may be less than nothing.
     pub fn review(&mut self, gain_s: f64) {
-        self.0 = (self.0 + step(gain_s)).clamp(0.0, 1.0);
+        self.lasting = (self.lasting + step(gain_s)).clamp(0.0, 1.0);
+    }
+
+    /// Takes the same, as often as it is known.
+    pub fn note(&mut self, gain_s: f64) {
+        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TG_OFF").unwrap_or_default().contains("urgent"));
+        if *OFF { return }
+        self.urgent = ((gain_s - URGENT_S.start) / (URGENT_S.end - URGENT_S.start)).clamp(0.0, 1.0);
+    }
+
+    /// Whether a light client passes the link over after so many calls, although it is its turn.
+    pub fn spares_stint(self, calls_made: u64) -> bool {
+        // The turn goes by the same number's lot, which this must not follow.
+        lot((calls_made / STINT).wrapping_pow(2)) < self.urgent
     }
 
     pub fn share(self) -> f64 {
-        self.0
+        self.lasting.max(self.urgent)
     }
 }
 
