@@ -70,6 +70,14 @@ mod tests {
     }
 
     #[test]
+    fn a_peers_delay_counts_only_while_it_says_that_it_is_starved() {
+        let sound = Condition { slowness: Slowness(5), lane_wait: Slowness(2), ..Condition::default() };
+        let starved = Condition { is_starved: true, ..sound };
+        let delay = |(peer, heard_s)| delay_if_starved(Now::from_secs(10), (peer, Now::from_secs(heard_s))).0;
+        assert_eq!([(sound, 10), (starved, 10), (starved, 7)].map(delay), [0, 7, 0]);
+    }
+
+    #[test]
     fn only_a_node_far_behind_most_of_its_peers_is_starved() {
         assert!(is_starved_among(5_000, &[(600, 10), (700, 9), (5_000, 10)]));
         assert!(!is_starved_among(2_000, &[(600, 10), (700, 9)]));

@@ -19,7 +19,7 @@ const OF_A_CROWDED_LEADER_US: u32 = 3_000;
 const LONGEST_QUEUE_OF_A_LEADER: Duration = Duration::from_millis(3);
 /// Any node can take a payment, but only this one can serve its replicas. So it adds this if its host withholds half of the time that
 /// it wants, and more or less by the square of withheld to granted. Unlike a refusal, that cannot overload the others when many are starved.
-const AT_HALF_STOLEN_US: u32 = 12_000;
+const AT_HALF_STOLEN_US: u32 = 8_000;
 const MOST_STOLEN_PERCENT: u32 = 75;
 /// A follower's payments pass its team's leader on the way out and back. That takes time from a starved leader's shards.
 const HUB_WAITS: u32 = 2;
@@ -59,7 +59,7 @@ pub fn leaders(view: &View) -> Leaders {
 pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
     let (is_team_leader, queue) = (meters.has_followers.load(Relaxed), meters.recent_queue.lock().at(now));
     if meters.is_catching_up.load(Relaxed) {
-        return if off("behind") { LAST_RESORT_SLOWNESS_US } else { CATCHING_UP_SLOWNESS_US };
+        return CATCHING_UP_SLOWNESS_US;
     } else if meters.is_starved.load(Relaxed) || (is_team_leader && queue > LONGEST_QUEUE_OF_A_LEADER) {
         return LAST_RESORT_SLOWNESS_US;
     }
@@ -73,15 +73,10 @@ pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
         meters.slowness_us.load(Relaxed),
         of_lane_us,
         Slowness::from(queue / QUEUE_ONE_IN).0,
-        u32::from(!off("stolen")) * AT_HALF_STOLEN_US * stolen.pow(2) / (100 - stolen).pow(2),
-        meters.starved_hub_us.load(Relaxed).saturating_mul(u32::from(!off("hub")) * HUB_WAITS),
+        AT_HALF_STOLEN_US * stolen.pow(2) / (100 - stolen).pow(2),
+        meters.starved_hub_us.load(Relaxed).saturating_mul(HUB_WAITS),
     ];
     parts_us.into_iter().fold(0, u32::saturating_add).min(LAST_RESORT_SLOWNESS_US)
-}
-
-fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TG_OFF").unwrap_or_default());
-    OFF.contains(name)
 }
 
 /// How long the node waits between its writes to clients, and asks them to wait between small batches. A packet costs a small node as
@@ -104,6 +99,16 @@ mod tests {
             })
         };
         assert_eq!([false, true].map(stated_us), [[0, 240, 4000], [0, 240, 11_000]]);
+    }
+
+    #[test]
+    fn a_follower_states_more_if_it_or_its_leader_is_starved_and_most_while_it_catches_up() {
+        let stated_ms = |meters| slowness_us(&meters, Instant::now()) / 1000;
+        let of_stolen = |percent: u32| Meters { stolen_percent: percent.into(), ..Meters::default() };
+        assert_eq!([0, 25, 50, 65, 100].map(of_stolen).map(stated_ms), [0, 0, 8, 27, 72]);
+        let of_hub = |delay_us: u32| Meters { starved_hub_us: delay_us.into(), ..Meters::default() };
+        assert_eq!([20_000, u32::MAX].map(of_hub).map(stated_ms), [40, 500]);
+        assert_eq!(stated_ms(Meters { is_catching_up: true.into(), ..Meters::default() }), 10_000);
     }
 
     #[test]

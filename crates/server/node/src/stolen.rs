@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader};
 use std::time::{Duration, Instant};
 
 /// The share is a mean over about this long.
-const MEMORY: Duration = Duration::from_millis(400);
+const MEMORY: Duration = Duration::from_millis(500);
 /// The kernel counts in hundredths of a second, so more readings would add little.
 const READ_EVERY: Duration = Duration::from_millis(50);
 /// An idle machine counts as wanting this much of its processors, since waking it always takes its host some time.
@@ -25,8 +25,7 @@ struct Ticks {
 impl Ticks {
     /// Only the first line is read, since the rest is long on a large machine.
     fn read() -> Option<Self> {
-        let path = std::env::var("TG_STAT").unwrap_or("/proc/stat".into());
-        Self::parse(&BufReader::new(File::open(path).ok()?).lines().next()?.ok()?)
+        Self::parse(&BufReader::new(File::open("/proc/stat").ok()?).lines().next()?.ok()?)
     }
 
     fn parse(line: &str) -> Option<Self> {
@@ -76,7 +75,7 @@ mod tests {
         let (mut time, mut now, mut totals) = (StolenTime::default(), Instant::now(), [0; 2]);
         // Two processors make ten ticks between readings.
         let (mut all, mut percents) = (0, Vec::new());
-        for (readings, busy, stolen) in [(60, 8, 0), (8, 4, 6), (60, 4, 6), (60, 2, 3), (60, 0, 1)] {
+        for (readings, busy, stolen) in [(99, 8, 0), (10, 4, 6), (99, 4, 6), (99, 2, 3), (99, 0, 1)] {
             for _ in 0..readings {
                 (now, all, totals) = (now + READ_EVERY, all + 10, [totals[0] + busy, totals[1] + stolen]);
                 let ([busy, stolen], idle) = (totals, all - totals[0] - totals[1]);

@@ -66,6 +66,16 @@ pub fn spread_order(endpoints: &[Endpoint], random: &mut impl Rng) -> Vec<usize>
     order
 }
 
+/// An endpoint gets requests only if none of a better standing has room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Good,
+    /// It has refused, or has asked to be a last resort.
+    Shunned,
+    /// It is no better than one that is down, so another stands in for it.
+    CatchingUp,
+}
+
 /// It names endpoints by their positions in the client's list.
 pub(super) struct Balancer {
     order: Vec<usize>,
@@ -85,7 +95,8 @@ pub(super) struct Balancer {
 struct Record {
     latency: Average,
     slowness_s: f64,
-    is_catching_up: bool,
+    /// Set if its last word was that it is catching up. A client that is too quiet to ask again believes that until then.
+    catches_up_until: Option<Instant>,
     stated_at: Option<Instant>,
     /// Whether the node states its slowness when it is asked to, and since when it has owed that.
     can_be_asked: bool,
@@ -191,9 +202,12 @@ impl Balancer {
         self.records[endpoint].shunned_until.is_some_and(|until| now < until)
     }
 
-    /// Whether the node said so when it last stated its slowness.
-    pub fn is_catching_up(&self, endpoint: usize) -> bool {
-        self.records[endpoint].is_catching_up
+    pub fn standing(&self, now: Instant, endpoint: usize) -> Standing {
+        match self.records[endpoint].catches_up_until {
+            Some(until) if now < until => Standing::CatchingUp,
+            _ if self.is_shunned(now, endpoint) => Standing::Shunned,
+            _ => Standing::Good,
+        }
     }
 
     /// The latency to expect, in seconds.
@@ -227,8 +241,9 @@ impl Balancer {
 
     pub fn note_slowness(&mut self, now: Instant, endpoint: usize, slowness: Duration, came_alone: bool) {
         let record = &mut self.records[endpoint];
-        record.is_catching_up = slowness.as_micros() >= CATCHING_UP_SLOWNESS_US.into();
-        record.slowness_s = if record.is_catching_up { slowness } else { slowness.min(LONGEST_SAMPLE) }.as_secs_f64();
+        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
+        record.catches_up_until =
+            (slowness.as_micros() >= CATCHING_UP_SLOWNESS_US.into()).then_some(now + REST_AFTER_FAILURE);
         (record.stated_at, record.asked_at) = (Some(now), None);
         record.can_be_asked |= came_alone;
         if slowness.as_micros() >= LAST_RESORT_SLOWNESS_US.into() {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
 
-use super::balancer::Balancer;
+use super::balancer::{Balancer, Standing};
 use super::link::{Batch, Link, LinkEvent, LinkId};
 use super::router::{Candidate, Division, Router};
 use super::shares::{self, Relief, Shares};
@@ -157,7 +157,7 @@ impl Pool {
         let can_count_on = |it: usize| {
             let Peer { link, is_up, is_unresponsive, failures, opens_at, .. } = &self.peers[it];
             if *is_up || (link.is_none() && now < *opens_at) {
-                return *is_up && !is_unresponsive && !self.balancer.is_catching_up(it);
+                return *is_up && !is_unresponsive && self.balancer.standing(now, it) != Standing::CatchingUp;
             }
             let within = OPENS_WITHIN * 4_u32.pow(((opening + failed_before) / links).min(2) as u32);
             opening += 1;
@@ -235,7 +235,8 @@ impl Pool {
             (up.len().saturating_sub(1) / 2, ROUTED_RELIEF_FROM_S)
         };
         for &it in up {
-            let (relief, gain_s) = (&mut self.peers[it].relief, self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
+            let (relief, gain_s) =
+                (&mut self.peers[it].relief, self.balancer.stated_delay(now, it) - delays[usual] - margin_s);
             relief.note(gain_s);
             if now >= self.review_at {
                 relief.review(gain_s);
@@ -325,7 +326,9 @@ impl Pool {
     /// The endpoint for the next batch, if any has room.
     pub fn choose(&mut self, now: Instant, kind: Kind, calls_made: u64) -> Option<usize> {
         let can_take = |&it: &usize| {
-            self.peers[it].is_up && self.has_room(now, kind, it) && !self.balancer.is_shunned(now, it)
+            self.peers[it].is_up
+                && self.has_room(now, kind, it)
+                && self.balancer.standing(now, it) == Standing::Good
         };
         let is_spared = |&it: &usize| self.peers[it].relief.spares_stint(calls_made);
         let in_turn = self.shares.in_turn(calls_made).filter(|it| self.is_light() && can_take(it));
@@ -357,12 +360,12 @@ impl Pool {
 
     pub fn best(&self, now: Instant, kind: Kind, except: Option<usize>) -> Option<usize> {
         let lot = rand::random::<f64>();
-        let rank = |Candidate { endpoint, is_shunned, latency_s, load, relief }| match self.is_balanced {
+        let rank = |Candidate { endpoint, standing, latency_s, load, relief }| match self.is_balanced {
             true => (
-                (is_shunned, lot < relief),
+                (standing, lot < relief),
                 latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 },
             ),
-            false => ((endpoint <= self.last_chosen, false), endpoint as f64),
+            false => ((Standing::Good, endpoint <= self.last_chosen), endpoint as f64),
         };
         let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, kind, it));
         let ranked = candidates.map(|it| (rank(self.candidate(now, it)), it));
@@ -373,7 +376,7 @@ impl Pool {
         let offset = if self.fan_out() == 1 { LOAD_OFFSET } else { ROUTED_LOAD_OFFSET };
         Candidate {
             endpoint,
-            is_shunned: self.balancer.is_shunned(now, endpoint),
+            standing: self.balancer.standing(now, endpoint),
             latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
             load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + offset) as f64,
             relief: self.peers[endpoint].relief.share(),
@@ -408,6 +411,26 @@ mod tests {
             pool.peers.iter().filter(|it| it.link.is_some()).count()
         });
         assert_eq!(opening, [1, 1, 1, 2]);
+    }
+
+    #[tokio::test]
+    async fn a_light_client_leaves_a_far_slower_node_at_once_and_comes_back_as_soon() {
+        let endpoints = vec![Endpoint::new("http://127.0.0.1:7400").unwrap(); 3];
+        let policy = Policy::Balanced { order: vec![0, 1, 2], links: 3, seat: Some(0.0) };
+        let (events, _) = tokio::sync::mpsc::unbounded_channel();
+        let (mut pool, now) = (Pool::new(endpoints, policy, Duration::from_secs(4), events), Instant::now());
+        pool.tend(now);
+        pool.peers.iter_mut().for_each(|it| it.is_up = true);
+        // No time passes, so the shares stay as they are after the first row.
+        let stated_ms = [[0, 1, 1], [9, 1, 1], [17, 1, 1], [30, 1, 1], [30, 25, 25], [0, 1, 1]];
+        let tenths_at_first = stated_ms.map(|stated_ms| {
+            for (it, ms) in stated_ms.into_iter().enumerate() {
+                pool.balancer.note_slowness(now, it, Duration::from_millis(ms), true);
+            }
+            pool.tend_shares(now, 0);
+            ((0..1000).filter(|stint| pool.choose(now, 0, stint * 128) == Some(0)).count() + 50) / 100
+        });
+        assert_eq!(tenths_at_first, [10, 10, 5, 0, 10, 10]);
     }
 
     #[tokio::test]

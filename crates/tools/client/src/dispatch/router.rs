@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tollgate_payment::{ClientRequest, slot_of};
 
-use super::shares::lot;
+use super::{balancer::Standing, shares::lot};
 use crate::Endpoint;
 use crate::leaders::{GridPlace, Layout, Leaders, Team};
 
@@ -163,7 +163,7 @@ fn doors_in_turn(teams: &[&Team], seat: f64) -> Vec<usize> {
 /// An endpoint that can take a request, as the pool sees it.
 pub(super) struct Candidate {
     pub endpoint: usize,
-    pub is_shunned: bool,
+    pub standing: Standing,
     /// Its cost is the product of these two.
     pub latency_s: f64,
     pub load: f64,
@@ -194,7 +194,7 @@ impl Division {
             let ends = self.layout.places[it.endpoint].zip(home);
             let cost = it.latency_s * it.load * factors[ends.map_or(2, |(from, to)| from.hops_to(to))];
             // Positive numbers have the order of their bits.
-            (Some(it.endpoint) == avoid, it.is_shunned, lot < it.relief, cost.to_bits())
+            (Some(it.endpoint) == avoid, it.standing, lot < it.relief, cost.to_bits())
         };
         let chosen = self.candidates.iter_mut().min_by_key(|it| rank(it))?;
         chosen.load += 1.0;
@@ -254,7 +254,7 @@ mod tests {
     fn division(layout: &Arc<Layout>, links: &[usize], latency_s: impl Fn(usize) -> f64) -> Division {
         let candidate = |&endpoint: &usize| Candidate {
             endpoint,
-            is_shunned: false,
+            standing: Standing::Good,
             latency_s: latency_s(endpoint),
             load: 200.0,
             relief: 0.0,

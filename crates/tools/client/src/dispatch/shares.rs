@@ -98,8 +98,6 @@ impl Relief {
 
     /// Takes the same, as often as it is known.
     pub fn note(&mut self, gain_s: f64) {
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TG_OFF").unwrap_or_default().contains("urgent"));
-        if *OFF { return }
         self.urgent = ((gain_s - URGENT_S.start) / (URGENT_S.end - URGENT_S.start)).clamp(0.0, 1.0);
     }
 

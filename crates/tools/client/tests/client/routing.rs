@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use tollgate_api::{Leaders, RangeLeader};
+use tollgate_api::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose, USUAL_LINKS};
 
 use super::*;
@@ -81,6 +81,38 @@ async fn a_busy_client_keeps_to_the_followers_through_a_handover() {
         while burst(&mut dispatcher, doors).await < 0.9 {
             assert!(began.elapsed() < Duration::from_secs(60));
         }
+    }
+}
+
+/// As when a zone returns and another dies. The leaders are then so busy that they ask to be a last resort.
+#[tokio::test]
+async fn a_busy_client_goes_to_the_leaders_while_their_followers_catch_up() {
+    let (cluster, mut endpoints, mut nodes) = (StubCluster::default(), Vec::new(), Vec::new());
+    while endpoints.len() < NODES {
+        let (endpoint, node) = cluster.node(|_| StubAction::Answer).await;
+        endpoints.push(endpoint);
+        nodes.push(node);
+    }
+    cluster.0.lock().leaders = leaders(&endpoints, &[&[0, 1], &[2, 3]]);
+    let policy = Policy::balanced(&endpoints, USUAL_LINKS);
+    let (mut dispatcher, began) = (Dispatcher::new(endpoints, policy, 10 * PATIENCE), Instant::now());
+    let behind = [LAST_RESORT_SLOWNESS_US, CATCHING_UP_SLOWNESS_US];
+    for (stated_us, doors) in [([0, 0], &[1, 3]), (behind, &[0, 2]), ([0, 0], &[1, 3])] {
+        (0..NODES).for_each(|it| *nodes[it].slowness_us.lock() = stated_us[it % 2]);
+        while burst(&mut dispatcher, doors).await < 0.9 {
+            assert!(began.elapsed() < Duration::from_secs(60));
+        }
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_are_catching_up_are_used_if_there_is_no_other() {
+    let (endpoint, node) = StubCluster::default().node(|_| StubAction::Answer).await;
+    *node.slowness_us.lock() = CATCHING_UP_SLOWNESS_US;
+    let client = Client::new([endpoint.clone(), endpoint]).unwrap();
+    for number in 0..20 {
+        client.status(PaymentId([number; 32])).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 
