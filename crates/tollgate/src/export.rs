@@ -13,6 +13,8 @@ use tollgate_process::LogFormat;
 use crate::stores::{self, MOST_WORKERS, StoreArgs};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A listing is a bucket's dearest call, so many idle workers together look for work only this often.
+const ANY_LOOKS_EVERY: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Keep a list of the unspent coins in the archive, so that a restore or an audit need not read every payment
@@ -78,6 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
     let limit = args.read_back_s.map_or(usual, |seconds| Duration::from_secs(seconds.into()));
     let scrub =
         keep_scrubbing(move || all.iter().map(|it| it.store()).collect(), worker, limits.tasks, limit);
+    // The command of a restore waits 15 s for a worker.
+    let look_every = (ANY_LOOKS_EVERY * args.workers.into()).clamp(LOOK_EVERY, RETRY_AFTER);
     let export = async {
         loop {
             let pause = match exporter.catch_up(args.every).await {
@@ -85,7 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
                     let next = SystemTime::UNIX_EPOCH
                         + Duration::from_micros(books.map_or(0, |it| it.time))
                         + args.every;
-                    next.duration_since(SystemTime::now()).unwrap_or_default().max(LOOK_EVERY)
+                    next.duration_since(SystemTime::now()).unwrap_or_default().max(look_every)
                 }
                 Err(Error::Violation(violation)) => {
                     return Err(violation).context("the archive is not a sound ledger");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tollgate_archive_rules::names;
 
 use crate::mirrors::side_file;
@@ -11,6 +11,8 @@ use crate::{Archive, ArchiveLimits, Error, Finding, Result, Store};
 
 const EXPORTS: &str = "exports";
 const COPIES_AT_ONCE: usize = 16;
+/// That of a stream's folder below `epochs`.
+const STREAM_DEPTH: usize = 3;
 
 impl Archive {
     /// Gives `target` each file of the ledger and its exports that any of the `sources` has.
@@ -21,12 +23,9 @@ impl Archive {
         let copy = Self::open(target.clone(), sources[0].ledger(), 0, ArchiveLimits::default()).await?;
         for folder in [names::EPOCHS, EXPORTS] {
             let held = sizes(&copy, folder).await?;
-            let mut differing = BTreeSet::new();
-            for source in sources {
-                let listed = sizes(source, folder).await?.into_iter();
-                differing
-                    .extend(listed.filter(|(name, size)| held.get(name) != Some(size)).map(|(name, _)| name));
-            }
+            let listed = try_join_all(sources.iter().map(|source| sizes(source, folder))).await?;
+            let listed = listed.into_iter().flatten().filter(|(name, size)| held.get(name) != Some(size));
+            let differing = BTreeSet::from_iter(listed.map(|(name, _)| name));
             let copies = stream::iter(&differing).map(async |name| match held.contains_key(name) {
                 true => mend_file(sources, name, &copy).await,
                 false => copy_file(sources, name, target).await,
@@ -54,7 +53,7 @@ async fn sizes(archive: &Archive, folder: &str) -> Result<BTreeMap<String, u64>>
     };
     // A mount point that has lost its mount lists nothing.
     archive.check_present().await?;
-    archive.store.visit(folder, note).await?;
+    archive.store.visit_tree(folder, if folder == EXPORTS { 0 } else { STREAM_DEPTH }, note).await?;
     archive.check_present().await.map(|()| sizes)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Rows are checked against their checksums, but the hash chain is not recomputed, since that takes whole segments.
 
+use std::collections::{HashMap, hash_map::Entry};
 use std::sync::Arc;
 
 use tollgate_archive_rules::{Accepted, MAX_SEGMENT_PAYMENTS, Record, SegmentHeader, StreamCursor, names};
@@ -12,6 +13,9 @@ use crate::{
     rows::{PAYMENT_GROUP_BYTES, serial_key},
     table::Index,
 };
+
+/// By folder, the names that one search has listed.
+type Listings = HashMap<String, Vec<String>>;
 
 /// A segment whose index has been read.
 #[derive(Clone)]
@@ -86,9 +90,10 @@ impl Archive {
     /// of their ranges. `None` means that the reader must go on from where it is.
     pub async fn skip_until(&self, from: &StreamCursor, time: u64) -> Result<Option<Vec<StreamCursor>>> {
         let (mut serial, mut step, mut is_growing) = (from.serial, MAX_SEGMENT_PAYMENTS as u64 / 2, true);
-        let mut best = *from;
+        let (mut best, mut listings) = (*from, Listings::new());
         while step > 0 {
-            let found = self.last_segment_from(from.epoch, from.shard(), u64::MAX, serial + step).await?;
+            let (stream, before) = ((from.epoch, from.shard()), (u64::MAX, serial + step));
+            let found = self.last_listed_segment(stream, before, &mut listings).await?;
             match found.map(|segment| *segment.header()).filter(|header| header.earliest <= time) {
                 Some(header) => {
                     (serial, best) = (serial + step, header.start);
@@ -126,8 +131,23 @@ impl Archive {
         position: u64,
         serial: u64,
     ) -> Result<Option<OpenSegment>> {
+        self.last_listed_segment((epoch, shard), (position, serial), &mut Listings::new()).await
+    }
+
+    async fn last_listed_segment(
+        &self,
+        (epoch, shard): (u32, u32),
+        (position, serial): (u64, u64),
+        listings: &mut Listings,
+    ) -> Result<Option<OpenSegment>> {
         for folder in names::segment_folders(epoch, shard, serial + 1) {
-            let listed = self.store.list(&folder).await?;
+            let listed = match listings.entry(folder) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => {
+                    let listed = self.store.list(place.key()).await?;
+                    place.insert(listed)
+                }
+            };
             let starts = listed.iter().filter_map(|name| Some((names::parse_segment(name)?, name)));
             if let Some((_, name)) =
                 starts.filter(|(start, _)| start.0 <= position && start.1 <= serial).max()

@@ -8,7 +8,7 @@ use tollgate_topology::FineRange;
 use crate::{Archive, Error, IdleMark, Result, Store, frame};
 
 pub(crate) const DRILL: &str = "drill";
-const SEALED_AT_ONCE: usize = 4;
+const SEALED_AT_ONCE: usize = 8;
 
 /// The restores that mean to begin one epoch. A store may let two racing creates succeed, so each has a file of its own.
 pub struct RestoreClaims<'a> {
@@ -60,10 +60,18 @@ impl Archive {
 
     /// The position at which the last segment of a stream of this epoch starts.
     pub async fn last_segment_start(&self, shard: u32) -> Result<Option<u64>> {
-        let mut last = None;
-        let note = |name: String, _| last = last.max(names::parse_segment(&name));
-        self.store.visit(&names::stream(self.epoch().number, shard), note).await?;
-        Ok(last.map(|(position, _)| position))
+        let stream = names::stream(self.epoch().number, shard);
+        let mut folders = self.store.folders(&stream).await?;
+        folders.retain(|it| it.parse::<u64>().is_ok());
+        folders.sort_unstable();
+        // A directory keeps a folder whose files are gone.
+        for folder in folders.iter().rev() {
+            let listed = self.store.list(&format!("{stream}/{folder}")).await?;
+            if let Some((position, _)) = listed.iter().filter_map(|name| names::parse_segment(name)).max() {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
     }
 
     /// The ranges of this epoch's sealed files that have this expiry.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use futures::future::try_join_all;
 use tollgate_archive_rules::{ExpirySpan, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::FineRange;
@@ -24,8 +25,7 @@ impl Archive {
     pub async fn sealed_gaps(&self) -> Result<Vec<PaymentId>> {
         let (mut gaps, mut taken_over_at) = (Vec::new(), None);
         for epoch in &self.lineage {
-            let mut folders = Folders::new();
-            self.list_all_sealed(epoch.number, &mut folders).await?;
+            let mut folders = self.list_all_sealed(epoch.number, 0).await?;
             let (place, expiry) = self.pass_covered(epoch.number, epoch.ids_from(), &mut folders);
             let is_due = match taken_over_at {
                 Some(end) => expiry < end,
@@ -43,8 +43,9 @@ impl Archive {
     /// The first expiry at which the sealed files of these stores together leave out some IDs, in their epoch.
     pub async fn first_unsealed(stores: &[Self]) -> Result<u32> {
         let (epoch, mut folders) = (stores[0].epoch(), Folders::new());
-        for store in stores {
-            store.list_all_sealed(epoch.number, &mut folders).await?;
+        let listed = try_join_all(stores.iter().map(|it| it.list_all_sealed(epoch.number, 1))).await?;
+        for (folder, ranges) in listed.into_iter().flatten() {
+            folders.entry(folder).or_default().extend(ranges);
         }
         Ok(stores[0].pass_covered(epoch.number, epoch.ids_from(), &mut folders).1)
     }
@@ -54,13 +55,14 @@ impl Archive {
         Ok(self.store.get(names::ACCEPT_LOSS).await?.is_some())
     }
 
-    async fn list_all_sealed(&self, epoch: u32, folders: &mut Folders) -> Result<()> {
+    async fn list_all_sealed(&self, epoch: u32, depth: usize) -> Result<Folders> {
+        let mut folders = Folders::new();
         let note = |name: String, _| {
             if let Some(((folder, _), range)) = name.rsplit_once('/').zip(names::parse_sealed(&name)) {
                 folders.entry(folder.into()).or_default().push(range);
             }
         };
-        self.store.visit(&names::ids(epoch), note).await
+        self.store.visit_tree(&names::ids(epoch), depth, note).await.map(|()| folders)
     }
 
     /// Returns the first place and expiry that are not covered, and leaves only the folders that end later.

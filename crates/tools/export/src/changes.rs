@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::RemoteHandle, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
@@ -172,17 +172,18 @@ impl Sorter {
         let (mut waiting, mut changes) = (vec![first], Changes::default());
         while let Some(place) = waiting.pop() {
             let mut walk = Walk::begin(&self.source.stores, &self.step.from, place).await?;
-            let mut first_unfinished = None;
-            while walk.place.watermark < to && self.rows.needs(&walk.place) {
+            let (mut first_unfinished, mut next) = (None, self.fetch(walk.place));
+            while let Some(fetching) = next {
                 let start @ Place { cursor, watermark } = walk.place;
                 let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
-                let Segment { header, mut payments } = match self.source.segment_at(&cursor).await? {
+                let Segment { header, mut payments } = match fetching.await? {
                     None if to == u64::MAX => break,
                     segment => segment.ok_or(incomplete)?,
                 };
                 // The hash chain covers the rows' timestamps, but not the header's.
                 let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
                 waiting.extend(walk.pass(&SegmentHeader { earliest, ..header }).await?);
+                next = self.fetch(walk.place);
                 if payments.iter().any(|it| it.timestamp > to) {
                     first_unfinished.get_or_insert(start);
                 }
@@ -197,6 +198,13 @@ impl Sorter {
             changes.streams.push(first_unfinished.unwrap_or(walk.place));
         }
         Ok(changes)
+    }
+
+    /// Begins to read the segment at `place`, if the step needs it. It is then on its way while the one before is sorted.
+    fn fetch(&self, place: Place) -> Option<RemoteHandle<Result<Option<Segment>>>> {
+        let source = self.source.clone();
+        (place.watermark < self.step.to && self.rows.needs(&place))
+            .then(|| spawn(async move { source.segment_at(&place.cursor).await }))
     }
 
     fn rows_of(
@@ -217,7 +225,10 @@ impl Sorter {
                 });
             }
             rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
-            rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
+            // A mint has thousands of outputs, and most passes keep none.
+            if self.key.is_some() || self.rows.has(&id) {
+                rows.extend(payment.coins().map(|coin| CoinRow::new(coin, false)));
+            }
             if self.window.is_some_and(|it| it.has(&id, timestamp)) && self.rows.has(&id) {
                 changes.ids.push(AcceptedId { id, serial, outputs: payment.output_count() });
             }

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use tollgate_archive::exports::{Encoded, Folder, Stage, Stamp};
 use tollgate_payment::{Ledger, PaymentId};
 use tollgate_topology::IdRange;
@@ -25,6 +26,8 @@ pub(crate) const CHORE_SUFFIX: &str = ".chore.json";
 /// The files of chores have this in place of an epoch, and the time at which their command began. So no manifest outdates them.
 const NO_EPOCH: u32 = 999_999;
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How often a process that is doing a share asks whether another has done it.
+const ASK_IF_NEEDED_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) fn new_stamp() -> Stamp {
     let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -114,7 +117,7 @@ impl Chore {
         (0..self.shares()).filter(|share| share % self.workers == worker).collect()
     }
 
-    /// Leaves the result of each share in the commons, unless it is there or the chore is over.
+    /// Leaves the result of each share in the commons. It drops a share once that result is there, or the chore is over.
     pub async fn work_on(self: &Arc<Self>, bench: &Bench, shares: Vec<usize>) -> Result<()> {
         let work = |share| spawn(self.clone().do_once(bench.clone(), share));
         stream::iter(shares).map(work).buffer_unordered(bench.limits.tasks).try_collect().await
@@ -125,10 +128,21 @@ impl Chore {
         let has = async |name: String| {
             source.read_json::<serde::de::IgnoredAny>(&name).await.map(|it| it.is_some())
         };
-        if has(name.clone()).await? || !has(self.file()).await? {
+        let is_needed = async || Result::<_>::Ok(!has(name.clone()).await? && has(self.file()).await?);
+        if !is_needed().await? {
             return Ok(());
         }
-        let result = self.clone().do_share(bench.clone(), share).await?;
+        // Otherwise a slow worker would also be late for the next chore.
+        let overtaken = async {
+            sleep(ASK_IF_NEEDED_EVERY).await;
+            while is_needed().await.unwrap_or(true) {
+                sleep(ASK_IF_NEEDED_EVERY).await;
+            }
+        };
+        let result = tokio::select! {
+            result = self.clone().do_share(bench.clone(), share) => result?,
+            () = overtaken => return Ok(()),
+        };
         Ok(source.stores.write(&Encoded::json(source.ledger(), name, &result)).await?)
     }
 

@@ -1,16 +1,17 @@
 //! Those who read the archive for a restore or an audit: its own process, and any of the exporter's workers.
 //!
 //! Alone, the process writes only to its scratch folder. With workers, it is worker 0 of each [chore](crate::chore), and passes
-//! the work through `exports/`. It does the shares of any worker that is late or fails, and so meets every error itself.
+//! the work through `exports/`. It races any worker that is late or fails, and so meets every error itself. The first result counts, and
+//! the other process drops that share. So it need not tell a slow worker from a dead one.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tollgate_archive::Store;
 use tollgate_archive::exports::{CoinRow, Encoded, Folder, Stamp};
 use tollgate_payment::{Amount, Input, PaymentId, PublicKey};
@@ -26,7 +27,7 @@ use crate::tasks::spawn;
 use crate::{Error, IdWindow, Limits, Outline, Result, Source, Worker, tidy};
 
 /// A share sorts about this many coins at most, unless one range has more. That bounds its scratch folder.
-const SHARE_COINS: u64 = 1 << 25;
+const SHARE_COINS: u64 = 3 << 24;
 const LOOK_FOR_SHARES_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Crew {
@@ -129,7 +130,10 @@ impl Crew {
     ) -> Result<Vec<Count>> {
         let exported = outline.base.as_ref().map_or(0, |it| it.totals.coins_made);
         let unsorted = outline.end.totals.coins_made.saturating_sub(exported);
-        let shares = self.group(ranges, (unsorted / SHARE_COINS) as usize).map(Vec::from).collect();
+        let streams = outline.steps.iter().take(1).flat_map(|it| &it.from.streams);
+        let firsts = BTreeSet::from_iter(streams.map(|it| it.cursor.shard()));
+        let shares = group(ranges, self.shares_for((unsorted / SHARE_COINS) as usize), &firsts);
+        let shares = shares.into_iter().map(Vec::from).collect();
         let task = Task::Count { outline: outline.clone().into(), shares, spent, window, key };
         Ok(self.run(task).await?.into_iter().flat_map(|it| it.counts).collect())
     }
@@ -147,7 +151,8 @@ impl Crew {
         let rows = sought.map(|id| CoinRow::new(Input::new(id.coin(0), owner, amount), true));
         let sought = self.write(rows.collect()).await?;
         let span = |it: &[IdRange]| IdRange { first: it[0].first, last: it[it.len() - 1].last };
-        let shares = self.group(ranges, 0).map(span).collect();
+        let firsts = self.source().epoch().roots.iter().map(|it| it.range.first).collect();
+        let shares = group(ranges, self.shares_for(0), &firsts).into_iter().map(span).collect();
         let found = self.run(Task::Seek { sought: sought.clone(), shares, window, time }).await;
         self.delete(&sought).await;
         Ok(found?.into_iter().flat_map(|it| it.absent).collect())
@@ -162,11 +167,9 @@ impl Crew {
         step.from.streams.len().min(self.workers * self.bench.limits.tasks)
     }
 
-    /// Neighbours go together, since they may have had one stream.
-    fn group<'a>(&self, ranges: &'a [IdRange], least: usize) -> impl Iterator<Item = &'a [IdRange]> {
+    fn shares_for(&self, least: usize) -> usize {
         let at_once = if self.workers == 1 { self.bench.limits.tasks } else { self.workers };
-        let shares = least.max(1).next_multiple_of(at_once).min(ranges.len());
-        (0..shares).map(move |it| &ranges[it * ranges.len() / shares..(it + 1) * ranges.len() / shares])
+        least.max(1).next_multiple_of(at_once)
     }
 
     async fn write(&self, mut rows: Vec<CoinRow>) -> Result<Run> {
@@ -220,9 +223,19 @@ impl Crew {
         }
         if !late.is_empty() {
             let workers = BTreeSet::from_iter(late.iter().map(|share| share % self.workers));
-            tracing::warn!("workers {workers:?} are late, so this process does their shares");
+            tracing::warn!(
+                "still waiting for workers {workers:?}. This process begins their shares too, in case they are down"
+            );
             late.reverse();
-            chore.work_on(&self.bench, late).await?;
+            let all_done = async {
+                while !left().await.is_ok_and(|it| it.is_empty()) {
+                    sleep(LOOK_FOR_SHARES_EVERY).await;
+                }
+            };
+            tokio::select! {
+                outcome = chore.work_on(&self.bench, late) => outcome?,
+                () = all_done => {}
+            }
         }
         let read = |share| {
             let (chore, bench) = (chore.clone(), self.bench.clone());
@@ -234,5 +247,39 @@ impl Crew {
             })
         };
         stream::iter(0..chore.shares()).map(read).buffered(self.bench.limits.tasks).try_collect().await
+    }
+}
+
+/// Divides the ranges into at most so many shares of neighbours. Two shares that divide a stream both read it up to its split. So a
+/// border moves by up to half a share, if one of the streams that the reading begins with has its first prefix there.
+fn group<'a>(ranges: &'a [IdRange], shares: usize, firsts: &BTreeSet<u32>) -> Vec<&'a [IdRange]> {
+    let shares = shares.min(ranges.len());
+    let leeway = ranges.len().div_ceil(shares) / 2;
+    let border = |share: usize| {
+        let even = share * ranges.len() / shares;
+        let near = (even.saturating_sub(leeway)..=even + leeway).filter(|it| *it > 0);
+        let near = near.filter(|&it| ranges.get(it).is_some_and(|range| firsts.contains(&range.first)));
+        near.min_by_key(|it| (it.abs_diff(even), usize::MAX - it)).unwrap_or(even)
+    };
+    let borders = Vec::from_iter(BTreeSet::from_iter((1..shares).map(border).chain([0, ranges.len()])));
+    borders.windows(2).map(|it| &ranges[it[0]..it[1]]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_that_has_split_is_read_by_one_share_unless_workers_would_be_idle() {
+        let ranges = Vec::from_iter((0..216).map(|it| IdRange { first: it, last: it }));
+        let sizes = |shares, ranges_per_stream| {
+            let groups = group(&ranges, shares, &(0..216).step_by(ranges_per_stream).collect());
+            assert_eq!(groups.concat(), ranges);
+            Vec::from_iter(groups.iter().map(|it| it.len()))
+        };
+        assert_eq!(sizes(109, 2), [2; 108]);
+        assert_eq!(sizes(1000, 2), [1; 216]);
+        assert_eq!(sizes(4, 216), [54; 4]);
+        assert_eq!(sizes(5, 8), [40, 48, 40, 48, 40]);
     }
 }

@@ -4,15 +4,17 @@ use std::ops::RangeInclusive;
 
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tollgate_archive::{Accepted, Segment, StreamCursor};
 use tollgate_topology::IdRange;
 
 use crate::manifest::{Frontier, Place};
+use crate::stores::READS_AT_ONCE;
 use crate::walk::Walk;
 use crate::{Error, Result, Source};
 
-/// Checking a segment takes a core, and holds up to 64 MiB.
-const STREAMS_AT_ONCE: RangeInclusive<usize> = 8..=32;
+/// Checking a segment takes a core, and holds up to 64 MiB. The search for a stream's first one only waits, so far more go on at once.
+const SEGMENTS_AT_ONCE: RangeInclusive<usize> = 8..=32;
 
 /// Where the reading of a stream has stopped.
 #[derive(Debug, Clone, Copy)]
@@ -28,6 +30,7 @@ struct Reader<'a, V> {
     range: IdRange,
     times: RangeInclusive<u64>,
     visit: &'a Mutex<V>,
+    segments: &'a Semaphore,
 }
 
 impl Source {
@@ -39,18 +42,20 @@ impl Source {
         times: RangeInclusive<u64>,
         visit: impl FnMut(Accepted),
     ) -> Result<Vec<StreamEnd>> {
-        let (visit, mut ends) = (&Mutex::new(visit), Vec::new());
+        let (visit, mut ends, mut numbers) = (&Mutex::new(visit), Vec::new(), 0..);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let at_once = cores.clamp(*STREAMS_AT_ONCE.start(), *STREAMS_AT_ONCE.end());
+        let segments = &Semaphore::new(cores.clamp(*SEGMENTS_AT_ONCE.start(), *SEGMENTS_AT_ONCE.end()));
         for (epoch, cut) in self.lineage.iter().filter(|(_, cut)| cut.is_none_or(|it| it >= *times.start())) {
             let times = *times.start()..=cut.unwrap_or(u64::MAX).min(*times.end());
-            let reader = Reader { source: self, roots: self.roots(epoch), range, times, visit };
+            let reader = Reader { source: self, roots: self.roots(epoch), range, times, visit, segments };
             let (mut waiting, mut running) = (reader.roots.streams.clone(), FuturesUnordered::new());
             ends.clear();
             loop {
                 waiting.retain(|place| place.cursor.range.overlaps(&range));
-                let first = waiting.len().saturating_sub(at_once - running.len());
-                running.extend(waiting.drain(first..).map(|place| reader.read(place)));
+                let first = waiting.len().saturating_sub(READS_AT_ONCE - running.len());
+                running.extend(
+                    waiting.drain(first..).zip(&mut numbers).map(|(place, it)| reader.read(place, it)),
+                );
                 let Some((end, new_streams)) = running.try_next().await? else { break };
                 ends.push(end);
                 waiting.extend(new_streams);
@@ -63,17 +68,20 @@ impl Source {
 
 impl<V: FnMut(Accepted)> Reader<'_, V> {
     /// Also returns the streams that split from this one.
-    async fn read(&self, mut place: Place) -> Result<(StreamEnd, Vec<Place>)> {
-        let (stores, origin, last) = (&self.source.stores, place.cursor, *self.times.end());
+    async fn read(&self, mut place: Place, number: usize) -> Result<(StreamEnd, Vec<Place>)> {
+        let (stores, origin, last) =
+            (&self.source.stores.for_stream(number), place.cursor, *self.times.end());
         // If the search fails, the stream is only read for longer.
         let skipped = stores.find(|it| it.skip_until(&origin, self.times.start().saturating_sub(1))).await;
         let mut places = skipped.into_iter().flatten().flatten().map(move |cursor| Place { cursor, ..place });
         place = places.next().unwrap_or(place);
         let (mut walk, mut new_streams) =
             (Walk::begin(stores, &self.roots, place).await?, Vec::from_iter(places));
-        while walk.place.watermark < last
-            && let Some(Segment { header, payments }) = self.source.segment_at(&walk.place.cursor).await?
-        {
+        while walk.place.watermark < last {
+            let (cursor, _turn) = (walk.place.cursor, self.segments.acquire().await);
+            let Some(Segment { header, payments }) = stores.find(|it| it.segment_at(&cursor)).await? else {
+                break;
+            };
             new_streams.extend(walk.pass(&header).await?);
             let is_wanted = |it: &Accepted| self.range.contains(&it.id) && self.times.contains(&it.timestamp);
             payments.into_iter().filter(is_wanted).for_each(&mut *self.visit.lock());

@@ -19,7 +19,7 @@ use tollgate_topology::IdRange;
 
 /// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
 const REST: Duration = Duration::from_secs(120);
-const READS_AT_ONCE: usize = 64;
+pub(crate) const READS_AT_ONCE: usize = 64;
 /// Many readers together may overload a store, and one failed call would cost each of them minutes of work.
 const RETRIES_IN_A_CROWD: u32 = 4;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
@@ -79,6 +79,12 @@ impl Stores {
 
     pub fn in_crowd(self, number: usize) -> Self {
         Self { first: number % self.members.len(), retries: RETRIES_IN_A_CROWD, ..self }
+    }
+
+    /// For one of many streams that are read at once. They draw evenly on the stores, if all must answer anyway.
+    pub fn for_stream(&self, number: usize) -> Self {
+        let first = if self.needs_all { number % self.members.len() } else { self.first };
+        Self { first, ..self.clone() }
     }
 
     pub fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {

@@ -7,10 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive::{Error as ArchiveError, IdleMark, SegmentHeader, StreamCursor, names};
 
 use crate::manifest::{Frontier, Place};
-use crate::stores::Stores;
+use crate::stores::{READS_AT_ONCE, Stores};
 use crate::{Error, Result};
-
-const STREAMS_AT_ONCE: usize = 32;
 
 /// A reader's place in one stream.
 pub(crate) struct Walk<'a> {
@@ -86,7 +84,8 @@ pub(crate) async fn has_missed_payments(stores: &Stores, frontier: &Frontier) ->
 /// A time up to which every stream is complete. Each stream is followed to its end, or until it has reached `time` and
 /// this many `segments` have been passed.
 pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments: usize) -> Result<u64> {
-    let follow = |first: Place| async move {
+    let follow = |(number, first): (usize, Place)| async move {
+        let stores = &stores.for_stream(number);
         let (mut waiting, mut lowest) = (vec![first], u64::MAX);
         while let Some(place) = waiting.pop() {
             let (mut walk, mut passed) = (Walk::begin(stores, from, place).await?, 0);
@@ -101,8 +100,9 @@ pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments:
         Result::<u64>::Ok(lowest)
     };
     let watermarks: Vec<u64> = stream::iter(from.streams.clone())
+        .enumerate()
         .map(follow)
-        .buffer_unordered(STREAMS_AT_ONCE)
+        .buffer_unordered(READS_AT_ONCE)
         .try_collect()
         .await?;
     Ok(watermarks.into_iter().min().unwrap_or(0).max(from.time))

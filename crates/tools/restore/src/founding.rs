@@ -21,7 +21,7 @@ use crate::progress::step;
 use crate::survivors::Survivors;
 use crate::{OldCluster, OldEpoch, Plan, ranges};
 
-const SHARDS_AT_ONCE: usize = 8;
+const SHARDS_AT_ONCE: usize = 32;
 
 impl Plan {
     pub fn is_drill(&self) -> bool {

@@ -18,7 +18,7 @@ use tollgate_witness_rules::Record;
 use crate::progress::step;
 use crate::ranges::cover_all;
 
-const STREAMS_AT_ONCE: usize = 16;
+const STREAMS_AT_ONCE: usize = 32;
 
 pub struct OldEpoch {
     pub(crate) names: Vec<String>,
@@ -143,8 +143,7 @@ impl OldEpoch {
 
     /// Call it before the streams are read, or an upload in between would look like a gap.
     pub(crate) async fn traces(&self) -> Result<BTreeMap<u32, Traces>> {
-        let mut streams = BTreeMap::<u32, Traces>::new();
-        for archive in &self.archives {
+        let look_in = async |archive: &Archive| {
             let look = async |shard| {
                 let position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1);
                 match archive.idle_mark(shard).await {
@@ -153,15 +152,17 @@ impl OldEpoch {
                     Err(error) => Err(error),
                 }
             };
-            let mut found =
-                stream::iter(archive.stream_names().await?).map(look).buffer_unordered(STREAMS_AT_ONCE);
-            while let Some((shard, position, watermark)) = found.try_next().await? {
-                let traces = streams.entry(shard).or_default();
-                *traces = Traces {
-                    position: traces.position.max(position),
-                    watermark: traces.watermark.max(watermark),
-                };
-            }
+            let shards = stream::iter(archive.stream_names().await?);
+            shards.map(look).buffer_unordered(STREAMS_AT_ONCE).try_collect::<Vec<_>>().await
+        };
+        let (_progress, mut streams) =
+            (step("Finding the end of each stream", ""), BTreeMap::<u32, Traces>::new());
+        for (shard, position, watermark) in try_join_all(self.archives.iter().map(look_in)).await?.concat() {
+            let traces = streams.entry(shard).or_default();
+            *traces = Traces {
+                position: traces.position.max(position),
+                watermark: traces.watermark.max(watermark),
+            };
         }
         Ok(streams)
     }
@@ -207,22 +208,24 @@ impl OldEpoch {
         Ok(())
     }
 
-    /// The highest expiry, at or below `cut`, below which every ID is sealed. A shard seals without gaps, so halving finds it.
-    /// It then goes back before any file that is lost, unless the operator has accepted that loss.
+    /// The highest expiry, at or below `cut`, below which every ID is sealed. It lies before any file that is lost, unless the
+    /// operator has accepted that loss. A shard seals without gaps, so halving then finds it.
     pub(crate) async fn sealed_below(&self, cut: u64) -> Result<u32> {
+        let _progress = step("Checking the sealed IDs", "");
         let period = self.period_seconds();
         let (mut low, mut high) =
             (self.source.epoch().ids_from() / period, u32::try_from(Timestamp(cut).seconds())? / period);
+        if try_join_all(self.archives.iter().map(Archive::is_loss_accepted)).await?.contains(&false) {
+            let unsealed = Archive::first_unsealed(&self.archives).await?;
+            return self.before_damage(unsealed.min(low.max(high) * period)).await;
+        }
         while low < high {
             let middle = low.midpoint(high) + 1;
             let ranges =
                 try_join_all(self.archives.iter().map(|it| it.sealed_ranges_at(middle * period - 1)));
             (low, high) = if cover_all(ranges.await?.concat()) { (middle, high) } else { (low, middle - 1) };
         }
-        if !try_join_all(self.archives.iter().map(Archive::is_loss_accepted)).await?.contains(&false) {
-            return Ok(low * period);
-        }
-        self.before_damage(Archive::first_unsealed(&self.archives).await?.min(low * period)).await
+        Ok(low * period)
     }
 
     /// Lowers `sealed_below` past the last sealed files, for as long as they are damaged. The new epoch takes their IDs from the streams.

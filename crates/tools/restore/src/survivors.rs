@@ -119,7 +119,9 @@ impl OldEpoch {
 
     /// The time up to which the archive has every payment that is at hand.
     pub(crate) async fn complete_until(&self, issuer: PublicKey, old_cluster: OldCluster) -> Result<u64> {
+        let progress = step("Following the streams since the last export", "");
         let claimed = self.source.lowest_stream_watermark().await?;
+        drop(progress);
         let mut complete = claimed;
         if self.went_back {
             let lower = |it: &Accepted| {

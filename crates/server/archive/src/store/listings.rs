@@ -14,6 +14,7 @@ use crate::{Error, Result, Store, archive::compute, directory};
 
 /// As many names as S3 gives in one response.
 const LISTING_PAGE: usize = 1000;
+const FOLDERS_AT_ONCE: usize = 16;
 
 pub(crate) struct Listed {
     pub name: String,
@@ -61,6 +62,32 @@ impl Store {
     /// Gives the name and size of each object below `folder`, in no order.
     pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
         let mut pages = self.pages(folder);
+        while let Some(page) = pages.try_next().await? {
+            page.into_iter().for_each(|object| visit(object.name, object.size));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::visit`], for a large tree. A bucket gives one listing a page at a time, so each folder that lies `depth` levels
+    /// down gets its own.
+    pub(crate) async fn visit_tree(
+        &self,
+        folder: &str,
+        depth: usize,
+        mut visit: impl FnMut(String, u64),
+    ) -> Result<()> {
+        let mut folders = vec![folder.to_owned()];
+        for _ in 0..if self.is_directory() { 0 } else { depth } {
+            let list = |folder: String| async move { self.list_one_level(&folder).await };
+            let mut levels =
+                stream::iter(std::mem::take(&mut folders)).map(list).buffer_unordered(FOLDERS_AT_ONCE);
+            while let Some(ListResult { objects, common_prefixes, .. }) = levels.try_next().await? {
+                objects.into_iter().for_each(|it| visit(it.location.into(), it.size));
+                folders.extend(common_prefixes.into_iter().map(String::from));
+            }
+        }
+        let listings = Vec::from_iter(folders.iter().map(|it| self.pages(it)));
+        let mut pages = stream::iter(listings).flatten_unordered(FOLDERS_AT_ONCE);
         while let Some(page) = pages.try_next().await? {
             page.into_iter().for_each(|object| visit(object.name, object.size));
         }

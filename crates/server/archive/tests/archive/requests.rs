@@ -1,9 +1,13 @@
-//! What a writer and its voters ask of a bucket, besides the uploads themselves.
+//! What a writer, its voters and a restore ask of a bucket, besides the segments themselves.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::memory::InMemory;
+use futures::TryStreamExt;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use tokio::time::Instant;
 use tollgate_archive::*;
 use tollgate_topology::{FineRange, IdRange};
 
@@ -72,4 +76,67 @@ async fn an_upload_takes_two_reads_and_is_not_sent_again_for_a_late_voter() {
     let young = pair.compare_older(names::EPOCHS, Duration::from_secs(3600)).await.unwrap();
     assert!(young.restored.is_empty(), "its writer may be on the way");
     assert!(pair.compare(names::EPOCHS).await.unwrap().restored.contains(&name));
+}
+
+/// A stream with a segment in each of so many folders.
+async fn fill_folders(archive: &Archive, from: StreamCursor, folders: u64) {
+    let mut cursor = from;
+    for _ in 0..folders {
+        cursor =
+            upload(archive, cursor, &payments(from.shard(), cursor.serial + 1..=cursor.serial + 8192), 0)
+                .await;
+    }
+}
+
+#[tokio::test]
+async fn a_search_by_time_lists_no_folder_twice_and_the_last_segment_takes_two_listings() {
+    let store = bucket().await;
+    let archive = Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+    fill_folders(&archive, origin(), 12).await;
+    let search =
+        async { assert_eq!(archive.skip_until(&origin(), 90_000).await.unwrap().unwrap()[0].serial, 81_920) };
+    let [_, listings, _] = requests(&store, search).await;
+    assert!(listings <= 6, "{listings}");
+    let last = async { assert_eq!(archive.last_segment_start(0).await.unwrap(), Some(11 * 8192)) };
+    assert_eq!(requests(&store, last).await, [0, 2, 0]);
+}
+
+#[tokio::test]
+async fn the_last_segment_is_found_before_a_folder_that_is_empty() {
+    let site = TestArchive::directory().await;
+    let archive = site.open().await;
+    fill_folders(&archive, origin(), 2).await;
+    std::fs::create_dir(site.root.join(names::stream(0, 0)).join("0000000000000002")).unwrap();
+    assert_eq!(archive.last_segment_start(0).await.unwrap(), Some(8192));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_lists_the_streams_side_by_side_and_misses_no_file_at_any_depth() {
+    const EACH_NAME: Duration = Duration::from_millis(10);
+    let slow = ThrottleConfig { wait_list_per_entry: EACH_NAME, ..ThrottleConfig::default() };
+    let (source, target) = (Arc::new(InMemory::new()), Arc::new(InMemory::new()));
+    let store = Store::new(Arc::new(ThrottledStore::new(source.clone(), slow)));
+    let ranges =
+        Vec::from_iter((0..32).map(|it| IdRange { first: it << 27, last: it << 27 | ((1 << 27) - 1) }));
+    Archive::create(&store, ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD }, &ranges)
+        .await
+        .unwrap();
+    let archive = Archive::open(store, LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+    for mut cursor in archive.roots() {
+        for serial in 1..=20 {
+            cursor = upload(&archive, cursor, &payments(cursor.shard(), serial..=serial), serial).await;
+        }
+        assert_eq!(archive.append(cursor, Vec::new(), 30).await.unwrap(), Appended::Idle);
+    }
+    archive.seal(IdRange::ALL, 0..17 * PERIOD, Vec::new()).await.unwrap();
+    source.put(&names::went_back(0).into(), "".into()).await.unwrap();
+
+    let began = Instant::now();
+    Archive::copy_all(&[archive], &Store::new(target.clone()), || ()).await.unwrap();
+    let names = async |bucket: &InMemory| {
+        let listed = bucket.list(Some(&names::EPOCHS.into())).map_ok(|it| it.location.to_string());
+        listed.try_collect::<BTreeSet<_>>().await.unwrap()
+    };
+    assert_eq!(names(&target).await, names(&source).await);
+    assert!(began.elapsed() < EACH_NAME * 32 * 20 / 8, "{:?}", began.elapsed());
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::time::{Instant, sleep};
 use tollgate_archive::names;
 use tollgate_export::*;
 use tollgate_payment::{Draft, PaymentId};
@@ -26,7 +27,7 @@ async fn helped<T>(model: &Model, numbers: &[usize], work: impl Future<Output = 
             Exporter::new(model.source().await, worker, SMALL).with_scratch(model.folder.path().into());
         loop {
             exporter.catch_up(Duration::from_secs(60)).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::select! {
@@ -93,6 +94,59 @@ async fn workers_do_their_shares_and_a_crew_of_one_writes_nothing() {
     let crew = Crew::new(&model.source().await, workers, model.folder.path(), SMALL).await.unwrap();
     assert_eq!(helped(&model, &[1, 2], audit_books(&crew)).await.unwrap(), alone);
     assert_eq!(files(&model.root(0)), before, "nothing is left behind");
+}
+
+/// A model with long streams, its stores as a slow process sees them, and how long that process needs for a share.
+async fn with_slow_process() -> (Model, Source, Duration) {
+    let mut model = Model::new(1).await;
+    for _ in 0..200 {
+        for _ in 0..8 {
+            let output = model.output(1);
+            model.accept(model.sign(&Draft::mint(0, vec![output])));
+        }
+        model.upload_all().await;
+    }
+    let slow = vec![model.stores[0].clone().with_delay(Duration::from_secs(1))];
+    let (slow, began) = (Source::open(slow, None).await.unwrap(), Instant::now());
+    Crew::new(&slow, Worker::ALONE, model.folder.path(), SMALL)
+        .await
+        .unwrap()
+        .outline(model.now)
+        .await
+        .unwrap();
+    (model, slow, began.elapsed())
+}
+
+const PAIR: Worker = Worker { number: 0, count: 2, patience: Duration::ZERO };
+
+#[tokio::test(start_paused = true)]
+async fn a_command_drops_a_late_workers_share_as_soon_as_that_worker_has_done_it() {
+    let (model, slow, share) = with_slow_process().await;
+    let crew = Crew::new(&slow, PAIR, model.folder.path(), SMALL).await.unwrap();
+    // By then the command has done its own share, has waited as long again, and has begun the other.
+    let worker = async {
+        sleep(share * 9 / 4).await;
+        let mut exporter = Exporter::new(model.source().await, Worker { number: 1, ..PAIR }, SMALL);
+        exporter.catch_up(Duration::from_secs(60)).await.map(|_| Instant::now()).unwrap()
+    };
+    let (outline, helped) = tokio::join!(crew.outline(model.now), worker);
+    outline.unwrap().books().totals.check(tally(&model.coins_at(model.now))).unwrap();
+    assert!(helped.elapsed() < share / 8, "{:?} of {share:?}", helped.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_worker_drops_a_share_that_the_command_has_done() {
+    let (model, slow, share) = with_slow_process().await;
+    let workers = Worker { patience: share / 4, ..PAIR };
+    let crew = Crew::new(&model.source().await, workers, model.folder.path(), SMALL).await.unwrap();
+    let (mut exporter, began) = (Exporter::new(slow, Worker { number: 1, ..PAIR }, SMALL), Instant::now());
+    let (outline, help) = tokio::join!(crew.outline(model.now), exporter.catch_up(Duration::from_secs(60)));
+    outline.unwrap().books().totals.check(tally(&model.coins_at(model.now))).unwrap();
+    assert!(
+        help.is_ok() && (share / 4..share / 2).contains(&began.elapsed()),
+        "{:?} of {share:?}",
+        began.elapsed()
+    );
 }
 
 #[tokio::test]
