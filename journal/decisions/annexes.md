@@ -57,7 +57,7 @@ Next, a node that was only frozen or cut off should turn clients away until it i
 
 ## What it costs
 
-- **A second lost disk costs more.** If the partner's disk is gone for good and the leader's follows before the copy ends, the ledger needs a restore, as before. But payments went on meanwhile, so the last ten seconds of them are not in the archive. Salvage [needs a log that reaches the annex](checking-annexes.md#how-salvage-now-reads-an-annex), and the witnesses. Without either, the restore reports them as lost.
+- **A second lost disk costs more.** If the partner's disk is gone for good and the leader's follows before the copy ends, the ledger needs a restore, as before. But payments went on meanwhile, so the last ten seconds of them are not in the archive. Salvage [needs a log that reaches the annex](checking-annexes.md#how-salvage-now-reads-an-annex). Without one, the restore reports them as lost.
 - The replica writes each new entry twice, and the leader sends some twice.
 
 ## Wrong guesses
@@ -77,5 +77,5 @@ Next, a node that was only frozen or cut off should turn clients away until it i
 - **Borrowing.** A replica without a leader asks its partners four times a second, and one with an annex offers it. The borrower takes the entries and their commit index as it would a late append.
   They replace entries of its own if the annex ends in a later term, or if a fresh reading of the witnesses shows that the log would then be clear.
 - **Votes** ignore an annex that the fence's mark contradicts.
-- **Giving up a disk.** A replica with an annex does not count as a partner that makes up for another. In a restore without witnesses its disk casts no vote for that shard, since the furthest log may lack the annex.
+- **Giving up a disk.** A replica with an annex does not count as a partner that makes up for another. In a restore without witnesses its disk [votes by the annex's end](../fixed-bugs/annex-needs-witnesses.md).
 - **On disk** it is the log of the group's ID with bit 56 set. Damage to it is like an old disk. The limit is that on a restart's replay.

@@ -21,7 +21,7 @@ So the marks still decide alone what was committed, and an annex of a history th
 
 The test in `disasters/disks.rs` moves a stopped node's logs into annexes, so that it races no copy. On the schedule that found the fault, with a real annex, all 8 acks came back once the first disk was salvaged again. Without that step all 8 were `maybe_lost`, and both commands asked for it. Each is one run.
 
-**Without witnesses an annex is still not used.** Its disk casts no vote, so no wrong payment gets in, but acks that only it has are lost. The election would have to count an annex's end as a vote, and a log with its loan as a candidate. We have not built that.
+Without witnesses an annex was still not used, until [a later fix](../fixed-bugs/annex-needs-witnesses.md).
 
 ## The runs
 

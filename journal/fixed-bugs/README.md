@@ -202,6 +202,7 @@
 ## Restores and audits
 
 - [A plan took itself for another restore](a-plan-was-its-own-rival.md)
+- [Without witnesses, salvage could not use an annex](annex-needs-witnesses.md)
 - [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)

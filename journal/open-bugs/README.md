@@ -3,7 +3,6 @@
 - [An abandonment needs further steps](abandoning-needs-more-steps.md)
 - [Aborts can swamp a leader that has almost no processor](aborts-swamp-a-starved-leader.md)
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
-- [Without witnesses, salvage cannot use an annex](annex-needs-witnesses.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)

@@ -139,8 +139,14 @@ impl Tails {
         self.store.list(&format!("{}/logs", self.folder)).await
     }
 
-    pub async fn read_log_end(&self, name: &str) -> Result<Option<LogEnd>> {
-        self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
+    /// Stores a vote or a candidate that a [`LogEnd`], which is both, cannot stand for. It may be repeated.
+    pub async fn write_ballot(&self, ballot: &impl BorshSerialize) -> Result<()> {
+        let bytes = frame::encode(self.ledger, ballot);
+        self.replace(&format!("{}/ballots/{}", self.folder, hash_of(&bytes)), bytes.into()).await
+    }
+
+    pub async fn list_ballots(&self) -> Result<Vec<String>> {
+        self.store.list(&format!("{}/ballots", self.folder)).await
     }
 
     /// Stores entries that a replica had ahead of its log, for the shard that begins at `first`. It may be repeated.
@@ -161,7 +167,8 @@ impl Tails {
             .collect())
     }
 
-    pub async fn read_annex<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
+    /// Reads the end of a log, a ballot or a piece of an annex.
+    pub async fn read_salvaged<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
         self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
     }
 

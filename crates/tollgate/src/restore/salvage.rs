@@ -61,8 +61,8 @@ pub async fn run(args: Args) -> Result<()> {
         .for_each(|group| println!("{group}  damaged, so another disk must have its payments"));
     for group in disk.annexed() {
         println!(
-            "{group}  stored an annex. Salvage the shard's other disks after this one, even if you have before, until one \
-             reaches its last payment"
+            "{group}  stored an annex. Salvage the shard's other disks after this one, even if you have before, until the \
+             plan has no line `annexes`"
         );
     }
     println!("Salvaged {}. Plan again once every surviving disk is salvaged.", data_dir.display());

@@ -14,10 +14,10 @@
 //! 3. A kept ID is in a sealed file of an earlier epoch, or in its new shard's history.
 //! 4. Every file of the new epoch follows from the plan and the new shards' ranges, so step 4 can be repeated.
 
+mod ballot;
 mod closure;
 mod complete;
 mod counting;
-mod election;
 mod ends;
 mod follower;
 mod founding;

@@ -130,7 +130,7 @@ impl Plan {
             longest = lifetime.max(longest);
             choice.until.is_none()
         };
-        let Survivors { wanted: survivors, archived, unattached, ends, unarchived, unproved } =
+        let Survivors { wanted: survivors, archived, unattached, ends, unarchived, unproved, unreached } =
             old.survivors((cut, choice.issuer), old_cluster, is_candidate).await?;
         if choice.until.is_none() {
             check_gaps(&traces, archived.iter().map(|it| it.cursor).chain(unattached), complete)?;
@@ -144,10 +144,11 @@ impl Plan {
             watermark: if old.went_back { complete } else { complete.max(end.watermark) },
             missing: believes_marks.then(|| most_missing(end, &marks)),
         }));
-        let annexes = old.stored_annexes().await?;
-        let has_annex = |it: &&Stream| annexes.values().any(|&first| it.held.range.contains_prefix(first));
-        let annexed =
-            streams.iter().filter(|it| it.missing.is_some_and(|it| it > 0)).filter(has_annex).count();
+        let may_lack = |first: &u32| {
+            let is_short = |it: &Stream| it.held.range.contains_prefix(*first) && it.missing > Some(0);
+            unreached.contains(first) || streams.iter().any(is_short)
+        };
+        let annexed = BTreeSet::from_iter(old.stored_annexes().await?.into_values().filter(may_lack)).len();
         let times =
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));

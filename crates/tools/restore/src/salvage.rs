@@ -5,28 +5,28 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_archive::{Accepted, Finding, LogEnd, Record, Tail, compute};
+use tollgate_archive::{Accepted, LogEnd, Record, Tail, compute};
 use tollgate_directory::Genesis;
 use tollgate_ledger::{LedgerTuning, Shard, SpoolStart};
 use tollgate_multiraft::disk::Disk;
 use tollgate_multiraft::{
-    AnnexPiece, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes, SalvagedShard,
+    AnnexPiece, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes, SalvagedShard, Vote, Voter,
 };
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, IdRange, NodeId};
 
 use crate::OldEpoch;
-use crate::election::Voter;
+use crate::ballot::Ballot;
 use crate::progress::step;
-use crate::survivors::unreadable;
 
 /// What a disk had of one shard.
 pub struct Salvaged {
     pub group: GroupId,
     /// The shard's spool, up to its end.
     tails: Vec<Tail>,
-    /// Where that was in its log. It has no tails of its own.
-    end: Option<LogEnd>,
+    range: IdRange,
+    /// Where that was in its log, with no tails of its own, and how the disk votes if that was the whole log.
+    end: Option<(LogEnd, Vote)>,
 }
 
 impl Salvaged {
@@ -45,7 +45,8 @@ pub struct SalvagedDisk {
     /// The shards that it held, of which nothing can be read.
     pub damaged: Vec<GroupId>,
     /// Empty unless there are no marks.
-    log_ends: Vec<LogEnd>,
+    ballots: Vec<Ballot>,
+    stateless_votes: Vec<Vote>,
     annexes: Vec<AnnexPiece>,
 }
 
@@ -57,19 +58,38 @@ impl SalvagedDisk {
 
     /// How many further payments the shard's log has, which only its other disks can prove.
     pub fn unproved(&self, group: GroupId) -> usize {
-        let ends = self.log_ends.iter().filter(|it| it.range.first == group.first());
-        ends.flat_map(|it| &it.tails).map(|it| it.payments.len()).sum()
+        let ends = self.ballots.iter().filter_map(Ballot::end).filter(|it| it.range.first == group.first());
+        ends.map(|end| end.tails.iter().map(|it| it.payments.len()).sum()).max().unwrap_or(0)
+    }
+
+    /// Takes the disk's votes, and its `whole` logs as candidates.
+    fn stand(&mut self, whole: Self) {
+        let ends = Vec::from_iter(whole.shards.into_iter().filter_map(|it| self.log_end(it)));
+        self.ballots.extend(ends.into_iter().flat_map(|(end, vote)| Ballot::of(end, vote)));
+        self.ballots.extend(whole.stateless_votes.into_iter().map(Ballot::Vote));
+    }
+
+    /// Takes as further candidates the logs that have borrowed from annexes.
+    fn stand_again(&mut self, borrowed: Self) {
+        for shard in borrowed.shards {
+            let Some((end, _)) = self.log_end(shard) else { continue };
+            let is_same = |it: &LogEnd| (it.range, it.hash) == (end.range, end.hash);
+            if !self.ballots.iter().filter_map(Ballot::end).any(is_same) {
+                self.ballots.push(Ballot::Candidate(end));
+            }
+        }
     }
 
     /// What the `whole` log of a shard adds to its proved part.
-    fn log_end(&self, whole: Salvaged) -> Option<LogEnd> {
+    fn log_end(&self, whole: Salvaged) -> Option<(LogEnd, Vote)> {
         let proved = self.shards.iter().find(|it| it.group == whole.group).and_then(|it| it.tails.last());
         let serial = proved.map_or(0, |it| it.after + it.payments.len() as u64);
         let rest = |mut tail: Tail| {
             tail.payments.retain(|it| it.serial > serial);
             Some(Tail { after: tail.payments.first()?.serial - 1, ..tail })
         };
-        Some(LogEnd { tails: whole.tails.into_iter().filter_map(rest).collect(), ..whole.end? })
+        let (end, vote) = whole.end?;
+        Some((LogEnd { tails: whole.tails.into_iter().filter_map(rest).collect(), ..end }, vote))
     }
 }
 
@@ -94,25 +114,29 @@ impl OldEpoch {
             for failure in tollgate_storage::copy(&data_dir, &path)? {
                 eprintln!("{failure}. Going on with what can be read");
             }
-            let mut disk =
-                read_copy(&genesis, node, SalvageExtent::Proved(&marks, &SalvagedAnnexes::default()), &path)?;
+            let none = &SalvagedAnnexes::default();
+            let mut disk = read_copy(&genesis, node, SalvageExtent::Proved(&marks, none), &path)?;
             if marks.is_empty() {
-                let whole = read_copy(&genesis, node, SalvageExtent::WholeLog, &path)?.shards;
-                disk.log_ends = whole.into_iter().filter_map(|it| disk.log_end(it)).collect();
+                disk.stand(read_copy(&genesis, node, SalvageExtent::WholeLog(none), &path)?);
             }
             anyhow::Ok(disk)
         });
         let mut disk = disk.await?;
-        let annexes =
-            if marks.is_empty() { SalvagedAnnexes::default() } else { self.annexes_for(&disk).await? };
+        let annexes = self.annexes_for(&disk).await?;
         if !annexes.is_empty() {
             let (genesis, marks, path) = second;
-            disk = compute(move || read_copy(&genesis, node, SalvageExtent::Proved(&marks, &annexes), &path))
-                .await?;
+            let again = compute(move || {
+                if marks.is_empty() {
+                    disk.stand_again(read_copy(&genesis, node, SalvageExtent::WholeLog(&annexes), &path)?);
+                    return Ok(disk);
+                }
+                read_copy(&genesis, node, SalvageExtent::Proved(&marks, &annexes), &path)
+            });
+            disk = again.await?;
         }
-        // Only a mark can prove an annex, and a shard that is whole needs none.
+        // A shard that is whole needs no annex, and one that its witnesses never marked has committed nothing.
         let is_whole = |group| disk.shards.iter().any(|it| it.group == group && it.is_complete());
-        disk.annexes.retain(|it| marks.contains_key(&it.group) && !is_whole(it.group));
+        disk.annexes.retain(|it| (marks.is_empty() || marks.contains_key(&it.group)) && !is_whole(it.group));
         let progress = step("Storing its payments", "files");
         for piece in &disk.annexes {
             for (name, tails) in self.names.iter().zip(self.tails()) {
@@ -128,31 +152,26 @@ impl OldEpoch {
             }
             progress.inc(1);
         }
-        for end in &disk.log_ends {
+        for ballot in &disk.ballots {
             for (name, tails) in self.names.iter().zip(self.tails()) {
-                tails.write_log_end(end).await.with_context(|| format!("cannot write to {name}"))?;
+                ballot.write(&tails).await.with_context(|| format!("cannot write to {name}"))?;
             }
             progress.inc(1);
         }
         Ok(disk)
     }
 
-    /// The disk's own annexes and those in the stores, for the shards whose last entries its logs lack.
+    /// The disk's own annexes and those in the stores, for the shards whose last entries its logs lack. Those entries may split.
     async fn annexes_for(&self, disk: &SalvagedDisk) -> Result<SalvagedAnnexes> {
-        let short = disk.shards.iter().filter(|it| !it.is_complete());
-        let (short, mut annexes) =
-            (BTreeSet::from_iter(short.map(|it| it.group.first())), SalvagedAnnexes::default());
-        for piece in disk.annexes.iter().filter(|it| short.contains(&it.group.first())) {
+        let is_short =
+            |first| disk.shards.iter().any(|it| !it.is_complete() && it.range.contains_prefix(first));
+        let names = self.stored_annexes().await?.into_iter().filter(|&(_, first)| is_short(first));
+        let stored = self.read_salvaged::<AnnexPiece>(names.map(|(name, _)| name).collect()).await?;
+        let mut annexes = SalvagedAnnexes::default();
+        for piece in disk.annexes.iter().filter(|it| is_short(it.group.first())) {
             annexes.add(piece)?;
         }
-        let stores = Vec::from_iter(self.tails());
-        for (name, _) in self.stored_annexes().await?.into_iter().filter(|(_, first)| short.contains(first)) {
-            let found =
-                Finding::ask_in_turn(stores.iter().map(|it| it.read_annex::<AnnexPiece>(&name))).await;
-            if let Some(piece) = found.known().map_err(|error| unreadable(&name, error))? {
-                annexes.add(&piece)?;
-            }
-        }
+        stored.into_iter().try_for_each(|piece| annexes.add(&piece))?;
         Ok(annexes)
     }
 
@@ -212,7 +231,7 @@ fn read_shards(
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
     let mut stored = disk.stored()?;
-    let mut voter = Voter::new(node, stored.iter().map(|it| it.group).collect());
+    let mut voter = Voter::new(node, &stored)?;
     stored.retain(|it| !it.group.is_annex());
     let damaged = stored.iter().filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
     let damaged = damaged.map(|it| it.group).collect();
@@ -226,15 +245,16 @@ fn read_shards(
         (Salvage::begin(disk.clone(), (founding, new_shard), extent, rand::random())?, Vec::new());
     while let Some(shard) = salvage.next_shard()? {
         let tails = read_spool(genesis, &shard, storage)?;
-        let SalvagedShard { group, replica, range, last: (last, hash), memberships, .. } = shard;
-        let replica = voter.replica(group, replica, &memberships[0]).filter(|_| !voter.has_annex_in(range));
-        let end =
-            replica.map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
-        shards.push(Salvaged { group, tails, end });
+        let vote = voter.of_shard(&shard);
+        let SalvagedShard { group, range, last: (last, hash), memberships, .. } = shard;
+        let end = vote.map(|vote| {
+            (LogEnd { replica: vote.replica, range, last, hash, memberships, tails: Vec::new() }, vote)
+        });
+        shards.push(Salvaged { group, tails, range, end });
         progress.inc(1);
     }
     let annexes = AnnexPiece::read_all(&disk, Tail::FILE_BYTES)?;
-    Ok(SalvagedDisk { shards, damaged, log_ends: Vec::new(), annexes })
+    Ok(SalvagedDisk { shards, damaged, ballots: Vec::new(), stateless_votes: voter.of_stateless(), annexes })
 }
 
 fn read_spool(

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
 use futures::{StreamExt, future::try_join_all, stream};
-use tollgate_archive::{Accepted, Error, Finding, LogEnd, StreamCursor, Tail, Tails};
+use tollgate_archive::{Accepted, Error, Finding, StreamCursor, Tail, Tails};
 use tollgate_export::StreamEnd;
+use tollgate_multiraft::Election;
 use tollgate_payment::{Backend, Ledger, PaymentId, PublicKey, SignedPayment, Verifier};
 use tollgate_topology::IdRange;
 
+use crate::ballot::Ballot;
 use crate::closure::Survivor;
-use crate::election::Election;
 use crate::ends::{self, End, Span};
 use crate::old_epoch::decode;
 use crate::progress::step;
@@ -29,6 +31,8 @@ pub(crate) struct Survivors {
     pub unarchived: u64,
     /// How many are left out because too few of their shard's disks are salvaged.
     pub unproved: u64,
+    /// The shards that wait for a log which reaches all that a salvaged disk has stored.
+    pub unreached: BTreeSet<u32>,
 }
 
 /// The payments beyond the cut that have been read, by which each further source is checked.
@@ -63,12 +67,15 @@ impl OldEpoch {
         let archived = read.await?;
         let (unattached_tails, unattached) = self.unattached(&archived).await?;
         // The marks of a retired cluster know better.
-        let Election { taken, undecided } = match old_cluster {
-            OldCluster::Retired | OldCluster::LeftRunning if !self.went_back => Election::default(),
-            _ => Election::among(self.log_ends().await?),
-        };
-        let others =
-            [("a stream whose split is not archived", unattached_tails), ("a file of tails/*/*/logs", taken)];
+        let Election { won, undecided, unreached } = Ballot::count(match old_cluster {
+            OldCluster::Retired | OldCluster::LeftRunning if !self.went_back => Vec::new(),
+            _ => self.ballots().await?,
+        });
+        let taken = won.into_iter().flatten().collect();
+        let others = [
+            ("a stream whose split is not archived", unattached_tails),
+            ("a file of tails/*/*/logs or tails/*/*/ballots", taken),
+        ];
 
         let (believes_watermarks, mut spans) = (!self.went_back, Vec::new());
         let mut seen = Seen { cut, believes_watermarks, archived: &archived, serials, ids: HashMap::new() };
@@ -101,7 +108,7 @@ impl OldEpoch {
             };
             take(tails.map_err(|error| unreadable(&name, error))?).with_context(|| unusable(&name))?;
         }
-        let undecided = undecided.iter().flat_map(|it| &it.payments).filter(|it| !seen.has(it));
+        let undecided = undecided.iter().flatten().flat_map(|it| &it.payments).filter(|it| !seen.has(it));
         let unproved = HashSet::<_>::from_iter(undecided.map(|it| it.id)).len() as u64;
 
         let (unarchived, ends) = (seen.ids.len() as u64, ends::join(&archived, spans));
@@ -114,6 +121,7 @@ impl OldEpoch {
             ends,
             unarchived,
             unproved,
+            unreached,
         })
     }
 
@@ -144,14 +152,23 @@ impl OldEpoch {
         Ok(files.into_iter().collect())
     }
 
-    async fn log_ends(&self) -> Result<Vec<LogEnd>> {
-        let (stores, mut ends) = (Vec::from_iter(self.tails()), Vec::new());
-        for name in BTreeSet::from_iter(try_join_all(stores.iter().map(Tails::list_log_ends)).await?.concat())
-        {
-            let found = Finding::ask_in_turn(stores.iter().map(|it| it.read_log_end(&name))).await;
-            ends.extend(found.known().map_err(|error| unreadable(&name, error))?);
+    async fn ballots(&self) -> Result<Vec<Ballot>> {
+        let stores = Vec::from_iter(self.tails());
+        let ends = self.read_salvaged(try_join_all(stores.iter().map(Tails::list_log_ends)).await?.concat());
+        let mut ballots = Vec::from_iter(ends.await?.into_iter().map(Ballot::Both));
+        let names = try_join_all(stores.iter().map(Tails::list_ballots)).await?.concat();
+        ballots.extend(self.read_salvaged::<Ballot>(names).await?);
+        Ok(ballots)
+    }
+
+    /// Reads each of these files of salvage once, from any store that has it.
+    pub(crate) async fn read_salvaged<T: BorshDeserialize>(&self, names: Vec<String>) -> Result<Vec<T>> {
+        let (stores, mut files) = (Vec::from_iter(self.tails()), Vec::new());
+        for name in BTreeSet::from_iter(names) {
+            let found = Finding::ask_in_turn(stores.iter().map(|it| it.read_salvaged(&name))).await;
+            files.extend(found.known().map_err(|error| unreadable(&name, error))?);
         }
-        Ok(ends)
+        Ok(files)
     }
 }
 
@@ -161,7 +178,7 @@ async fn read_any(name: &str, copies: &[Tails]) -> Result<Vec<Tail>, Error> {
 }
 
 /// Nobody is told to delete a file because its store has failed for a moment.
-pub(crate) fn unreadable(name: &str, error: Error) -> anyhow::Error {
+fn unreadable(name: &str, error: Error) -> anyhow::Error {
     let advice = if error.is_transient() { format!("cannot read {name}; try again") } else { unusable(name) };
     anyhow::Error::new(error).context(advice)
 }

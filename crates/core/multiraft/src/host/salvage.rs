@@ -27,8 +27,9 @@ pub type LastMarks = BTreeMap<GroupId, Vec<Mark>>;
 pub enum SalvageExtent<'a> {
     /// What these marks cover, or the disk knows to be committed. The log goes on through annexes that lead to a mark.
     Proved(&'a LastMarks, &'a SalvagedAnnexes),
-    /// Every entry. The caller must find out from other disks whether this one could have led.
-    WholeLog,
+    /// Every entry, and the furthest that the log can borrow from annexes. An [election](crate::Election) must then show whether
+    /// it could have led.
+    WholeLog(&'a SalvagedAnnexes),
 }
 
 pub struct SalvagedShard<M> {
@@ -140,7 +141,10 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
                 let marks = marks.get(&group).map_or(&[][..], Vec::as_slice);
                 log.proved_through(marks, (group, annexes)).ok_or_else(contradiction)?
             }
-            SalvageExtent::WholeLog => (log.last, Vec::new(), false),
+            SalvageExtent::WholeLog(annexes) => {
+                let (end, borrowed) = log.with_loan(group, annexes);
+                (end, borrowed, false)
+            }
         };
         self.replay(group, &mut state, log.commit)?;
         let mut memberships = vec![state.membership.clone()];
@@ -233,6 +237,16 @@ impl<H: Fn(u64) -> LogHash> Log<'_, H> {
         let (joint, is_complete) =
             (reached - path.len() as u64, marks.iter().all(|it| it.position.index <= reached));
         (joint >= end).then_some((joint, path, is_complete))
+    }
+
+    /// The index up to which the log keeps its own entries, and those that then make it end furthest.
+    fn with_loan(&self, group: GroupId, annexes: &SalvagedAnnexes) -> (u64, Vec<Entry>) {
+        let term = self.terms.last().map_or(self.applied.term, |it| it.term);
+        let path = annexes.furthest_path(group, |at, hash| at >= self.commit && self.contains(at, hash));
+        match path.first().zip(path.last()) {
+            Some((first, last)) if (last.term, last.index) > (term, self.last) => (first.index - 1, path),
+            _ => (self.last, Vec::new()),
+        }
     }
 
     /// The last index that is proved to be in the history, and whether the history ends there. `None` if the log has committed

@@ -1,6 +1,7 @@
 //! The [annexes](crate::annex) of a cluster that has ended, on their way to the salvage of a disk whose log reaches them.
 //!
-//! Nothing that an annex says of itself is believed. An entry counts only if a mark names it, or a later one that follows from it.
+//! Nothing that an annex says of itself is believed. An entry counts only if a mark names it or a later one that follows from it,
+//! or if the log that has borrowed it wins [the disks' election](super::salvaged_votes).
 
 use std::collections::BTreeMap;
 
@@ -59,6 +60,26 @@ impl SalvagedAnnexes {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The entries that lead from a log to the one of the latest term and highest index that it can reach.
+    pub(super) fn furthest_path(
+        &self,
+        group: GroupId,
+        is_in_log: impl Fn(u64, LogHash) -> bool,
+    ) -> Vec<Entry> {
+        let mut reached = Vec::<(u64, u64, LogHash)>::new();
+        for (stamp, entry) in self.0.range((group, 1)..=(group, u64::MAX)).flat_map(|(_, rivals)| rivals) {
+            let before = entry.index - 1;
+            let mut latest = reached.iter().rev().take_while(|&&(_, index, _)| index >= before);
+            if latest.any(|&(_, _, hash)| hash == stamp.previous) || is_in_log(before, stamp.previous) {
+                reached.push((entry.term, entry.index, stamp.hash));
+            }
+        }
+        let furthest = reached.into_iter().max_by_key(|&(term, index, _)| (term, index));
+        furthest
+            .and_then(|(_, index, hash)| self.path_to(group, (index, hash), is_in_log))
+            .unwrap_or_default()
     }
 
     /// The entries that lead from a log to the one with this index and hash. `None` unless annexes have all of them.

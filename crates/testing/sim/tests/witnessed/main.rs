@@ -16,6 +16,7 @@ mod overlap;
 mod process;
 mod quorums;
 mod rebuilds;
+mod salvage;
 mod seals;
 mod search;
 mod second_guards;

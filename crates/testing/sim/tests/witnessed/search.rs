@@ -221,6 +221,12 @@ impl Search {
     }
 
     fn run(mut self) {
+        self.wander(|_| {});
+        self.recover();
+    }
+
+    /// Calls `look` after each action.
+    fn wander(&mut self, mut look: impl FnMut(&Cluster)) {
         for _ in 0..self.random.random_range(10..120) {
             self.remember();
             self.act();
@@ -233,8 +239,8 @@ impl Search {
             }
             self.restart_the_exited();
             tracing::info!("\n{}", self.cluster.describe());
+            look(&self.cluster);
         }
-        self.recover();
     }
 
     fn restart_the_exited(&mut self) {
@@ -348,23 +354,34 @@ fn has_tie(cluster: &Cluster, group: GroupId) -> bool {
 
 #[test]
 fn no_schedule_gives_two_histories_a_stale_read_or_a_needless_wait() {
-    search(|seed| Search::new(seed, false));
+    search(|seed| Search::new(seed, false).run());
 }
 
 #[test]
 fn nor_does_one_that_begins_with_an_annex() {
-    search(|seed| Search::new(seed, true).leave_one_behind());
+    search(|seed| Search::new(seed, true).leave_one_behind().run());
+}
+
+#[test]
+fn at_any_moment_most_disks_give_all_that_was_committed_and_no_disks_give_anything_else() {
+    search(|seed| {
+        let mut search = Search { forgetful: Forgetful::Nobody, ..Search::new(seed, true) };
+        if seed % 4 > 0 {
+            search = search.leave_one_behind();
+        }
+        search.wander(Cluster::check_salvage);
+    });
 }
 
 /// `SEEDS=FROM..TO` searches others, and logs what happens if there is only one.
-fn search(begin: fn(u64) -> Search) {
+fn search(run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..500".into());
     let (from, to) = seeds.split_once("..").unwrap();
     let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
     if seeds.end - seeds.start == 1 {
         tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).init();
     }
-    let failures = seeds.into_par_iter().filter(|&seed| catch_unwind(|| begin(seed).run()).is_err());
+    let failures = seeds.into_par_iter().filter(|&seed| catch_unwind(|| run(seed)).is_err());
     let failed: Vec<u64> = failures.inspect(|seed| eprintln!("that was seed {seed}")).take_any(8).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }

@@ -4,7 +4,6 @@ use std::{fs, path::PathBuf};
 
 use futures::future::join_all;
 use tollgate_client::PaymentState;
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
 use tollgate_payment::{Draft, Input, SignedPayment};
 use tollgate_storage::{Storage, StorageOptions};
@@ -162,19 +161,18 @@ async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_an
 async fn an_annex_saves_its_acks_without_witnesses_too() {
     let (mut old, coins, [behind, annexed]) = an_old_log_and_an_annex().await;
     old.local.cut_power();
-    for disk in [&annexed, &behind] {
-        try_salvage(old.local.dir(), disk, "--without-witnesses").unwrap();
-    }
-    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let folder = old.local.dir();
+    let salvage = |disk| try_salvage(folder, disk, "--without-witnesses").unwrap();
+    salvage(&behind);
+    assert_says(salvage(&annexed), "stored an annex");
+    let early = try_plan(folder, "--old-cluster-is-stopped --plan early.json").unwrap();
+    assert_says(early, "Salvage their other disks again");
+    salvage(&behind);
+    let plan = Plan::make(folder, "--old-cluster-is-stopped");
+    assert_eq!((&plan.json["annexed"], &plan.json["unproved"]), (&Value::Null, &Value::Null));
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
-    let states = states(&new, &coins).await;
-    assert!(
-        states.iter().all(|it| matches!(it, PaymentState::Accepted | PaymentState::MaybeLost { .. })),
-        "{states:?}"
-    );
-    known_bug("annex-needs-witnesses", "acks are lost", || {
-        assert!(states == [PaymentState::Accepted; 14], "acks are lost: {states:?}")
-    });
+    assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 14]);
+    assert_eq!(new.audit().await.unspent, 140);
 }
 
 /// A leader stores a payment that reaches no other replica, and its successor accepts a rival. Returns the nodes, that
