@@ -174,6 +174,7 @@
 - [Small clients: shares, prices and fewer packets](small-clients.md)
 - [Two stalls of eight seconds had one cause](stalls-at-the-peak.md)
 - [One starved survivor, and a backlog that doubled everybody's packets](starved-survivors.md)
+- [Who takes clients when a node is starved or behind](stolen-time.md)
 
 ## Packets and links
 

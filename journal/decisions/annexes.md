@@ -53,7 +53,7 @@ Each is one run. No answer was wrong.
 The last two rows ran at a load average of 70 to 240 on 32 cores, where seconds without any fault had payments of 7 to 10 s. So they show that shards go on, and say nothing of latency.
 
 On 63 machines most refusals were the returning nodes', for `pressure`. They take their clients back at once, while their lanes have 20 s of log to apply and a third of the cluster is dead.
-Next, a node that was only frozen or cut off should turn clients away until it is current, as a restarted one does. We have not tried that.
+Clients now [go round such a node](stolen-time.md#a-node-that-catches-up).
 
 ## What it costs
 
