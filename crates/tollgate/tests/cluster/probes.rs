@@ -1,9 +1,12 @@
 //! Probes and alarms must agree with what the shards do.
 
+use std::time::Duration;
+
 use tollgate_admin::{AlarmKind, ClusterStatus};
 use tollgate_local::Spec;
+use tollgate_payment::Draft;
 
-use crate::support::{TestCluster, eventually};
+use crate::support::{TestCluster, eventually, to};
 
 async fn calm(cluster: &TestCluster) {
     eventually("leave to restart", async || cluster.admin(1).check_restartable().await.ok()).await;
@@ -56,6 +59,26 @@ async fn a_trio_for_which_another_stands_in_is_not_said_to_commit_nothing() {
     assert!(alarms.iter().all(|it| it.kind != AlarmKind::NoWitnessQuorum), "{alarms:?}");
 }
 
+/// Every node is up and every shard has a leader, so only the witnesses' part shows that something is wrong.
+#[tokio::test]
+async fn the_status_is_not_settled_while_a_restarted_witness_waits_for_a_dead_one() {
+    let mut cluster = TestCluster::start().await;
+    status_where(&cluster, |it| it.settled).await;
+    cluster.local.witness_mut(0).kill();
+    cluster.coins(30).await;
+    cluster.local.witness_mut(1).restart().unwrap();
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 10)]));
+    for node in 0..3 {
+        assert!(cluster.via(node).with_deadline(Duration::from_secs(2)).submit(&mint).await.is_err());
+        let status = cluster.admin(node).status().await;
+        assert!(!status.is_ok_and(|it| it.settled), "node {node}");
+    }
+    cluster.wait_for_alarm(AlarmKind::AwaitingWitnesses, "no quorum without").await;
+    cluster.local.witness_mut(0).start().unwrap();
+    cluster.via(0).submit(&mint).await.unwrap();
+    status_where(&cluster, |it| it.settled).await;
+}
+
 #[tokio::test]
 async fn a_node_that_is_cut_from_the_directorys_leader_is_up_and_gets_its_answers() {
     let cluster = TestCluster::start_as(Spec { validators: 1, proxied: true, ..Spec::new(3) }).await;
@@ -64,7 +87,7 @@ async fn a_node_that_is_cut_from_the_directorys_leader_is_up_and_gets_its_answer
         let leader = status_where(&cluster, |_| true).await.directory.leader?;
         cluster.cut_off(3, &[leader.0 as usize - 1]);
         // A node that the leader does not hear would be down by then.
-        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
         let status = cluster.admin(3).status().await.ok()?;
         (status.directory.leader == Some(leader) && status.nodes[3].up).then_some(())
     };
@@ -80,7 +103,7 @@ async fn a_node_that_reaches_a_member_of_the_directory_and_none_of_its_partners_
         let member = directory.voters.iter().find(|&&it| Some(it) != directory.leader)?.0 as usize - 1;
         cluster.cut_off(5, &Vec::from_iter((0..5).filter(|&it| it != member)));
         // By then it has found the detour.
-        tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+        tokio::time::sleep(Duration::from_secs(12)).await;
         (!status_where(&cluster, |_| true).await.nodes[5].up).then_some(())
     };
     eventually("the node to count as down", is_down).await;

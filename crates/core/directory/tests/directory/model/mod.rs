@@ -361,7 +361,11 @@ impl SimulatedCluster {
                 Some(member) if member.voter => {
                     (in_memory, on_disk) = (in_memory + bytes, on_disk + 2 * bytes)
                 }
-                Some(_) => on_disk += shard.copied_bytes(self.now).min(bytes),
+                // A learner loads each piece as it stores it.
+                Some(_) => {
+                    let copied = shard.copied_bytes(self.now).min(bytes);
+                    (in_memory, on_disk) = (in_memory + copied, on_disk + copied)
+                }
                 None => {}
             }
         }
