@@ -51,6 +51,18 @@ Two were less strict. The first has its old schedule back, in which it allows on
 Two follow a change of the product: `a_charter_is_checked` allows a freeze authority, and no shard splits while a zone is lost.
 The tests of old copies and of a follower's gap now wait for their starting state, and assert what they did. The rest keep their limits, or ask for more.
 
+### A second reading
+
+Another model, which wrote neither change, compared both with c4d8812d.
+
+| test | verdict |
+| --- | --- |
+| `a_start_writes_no_page_that_is_archived` | Stricter in what it enforces. At c4d8812d it was expected to fail, so any number of pages passed. The same schedule now allows one, and none after one more entry. The aim of none at all is given up, since a replica must not act on a trim that may not be committed. |
+| The directory's model | The count of drops was back, but a learner still had no memory. It is now charged what it has copied, as a real one is. c4d8812d charged it the whole shard at once. Every test passes unchanged. |
+
+It also read the two fixes. Salvage by marks now has [a random test](../fixed-bugs/annex-needs-witnesses.md#what-the-random-test-found), which found no fault in it, and the reading found one.
+The repair of a short group is sound, and nothing undoes its move in an outage. But lost nodes that are neither replaced at their addresses nor removed still count as an outage, in which no shard is split or rebalanced.
+
 ## What was not covered
 
 - Most laggards needed a long log and no snapshot. The schedules go by the clock, and nothing checked that an annex was still in use at the second fault.

@@ -44,6 +44,8 @@ Whatever is taken must have all that was ever applied. If only a minority's disk
 - Its vote still fails if its disk has no record of the new shard yet, or has the term of an election whose winner has logged nothing. That disk cannot be told from an emptied one, whose vote could elect a deposed leader. Nor does a replica vote once it has been moved away.
   So **a disk is sure to count for a shard only if it has a log or an annex of it,** and the test asks no more. Otherwise the last entries may stay `unproved`.
 
+With that rule, seeds 0 to 3,999 pass. Each of four planted faults fails at least eight of the first 500: votes that ignore annexes, votes for any candidate, no loans, and loans chosen by index and not by term.
+
 Reading the code showed two more faults, which the random test cannot reach.
 
 - A founding replica that had lost its state to damage, and had then restarted, voted as if it had never had an entry. With a deposed leader's disk, it could elect entries that had lost. It now asks for an entry of its last term.

@@ -6,6 +6,9 @@
 
 Independent testers (models) found both. A restarted witness may have an old disk, so it counts only beside both others, until a roster names its new start.
 
+Meanwhile the nodes raise `awaiting_witnesses`, which names the dead one. `status` does not say "settled" while any shard's leader waits, and fails if the directory waits too.
+`the_status_is_not_settled_while_a_restarted_witness_waits_for_a_dead_one` plays that on real processes with one trio, and `a_shard_that_waits_or_lacks_a_replica_is_not_settled` has a shard that waits alone.
+
 ## The attempt that failed
 
 A note in shared memory could name the last start and its last write. A process that finds its disk to match would go on as that start. A reboot loses the note, and an old disk does not match it.
