@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tokio::{task::spawn_blocking, time::timeout};
-use tollgate_admin::WitnessList;
+use tollgate_admin::{Admin, WitnessList};
 use tollgate_archive::{Archive, ArchiveLimits, Recent, Waiver, WitnessCopy};
 use tollgate_client::ConnectArgs;
 use tollgate_node::ArchiveLocation;
 use tollgate_topology::IdRange;
 use tollgate_witness_rules::Record;
 
-use crate::operate::connect;
+use crate::operate::ask_first;
 use crate::stores::StoreArgs;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -46,7 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
     for lost in &args.lost {
         ensure!(names.contains(lost), "{lost} is none of the stores, which are {}", names.join(" and "));
     }
-    let cluster = connect(&args.connect).await?.with_key_in(&args.stores.admin_dir).witnesses().await?;
+    // While no shard answers, each request waits for seconds for its token to be confirmed. So it makes only this one.
+    let ask = async |admin: &Admin| admin.clone().with_key_in(&args.stores.admin_dir).witnesses().await;
+    let cluster = ask_first(&args.connect, ask).await?.1?;
     let mut left = Vec::new();
     for (location, name) in locations.into_iter().zip(&names) {
         let opened = open(location.clone(), &cluster).await;

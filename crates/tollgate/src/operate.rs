@@ -21,16 +21,26 @@ pub fn admins(args: &ConnectArgs) -> Result<Vec<Admin>> {
 
 /// The first of the endpoints that answers at all.
 pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
+    Ok(ask_first(args, async |admin| admin.stats().await).await?.0)
+}
+
+/// Makes the first request at one endpoint after another, and returns the node that has answered, with its answer.
+pub async fn ask_first<T>(
+    args: &ConnectArgs,
+    ask: impl AsyncFn(&Admin) -> Result<T, Error>,
+) -> Result<(Admin, Result<T, Error>)> {
     let (mut unreachable, mut starting) = (None, None);
     for admin in admins(args)? {
-        match admin.stats().await {
+        match ask(&admin).await {
             Err(Error::Unreachable(error)) => unreachable = Some(error),
-            Err(Error::Refused { code, .. }) if code == "starting" => starting = Some(admin),
-            Ok(_) | Err(Error::Refused { .. }) => return Ok(admin),
+            answer if matches!(&answer, Err(Error::Refused { code, .. }) if code == "starting") => {
+                starting = Some((admin, answer))
+            }
+            answer => return Ok((admin, answer)),
         }
     }
-    if let Some(admin) = starting {
-        return Ok(admin);
+    if let Some(refusal) = starting {
+        return Ok(refusal);
     }
     Err(unreachable.context("there is no endpoint")?).context(
         "cannot reach the cluster; start one with `tollgate up`, or give --endpoints \
