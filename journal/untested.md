@@ -30,7 +30,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | On the full ledger, spools that drained at full speed lowered goodput. They now yield to a busy lane, which is not measured. | [entry](decisions/where-the-time-goes.md#its-other-windows) |
-| At two million a second on 231 machines, with the stores behind, some payments were told `ledger_full`. | [entry](decisions/where-the-time-goes.md#70-teams) |
+| A disk that is too slow for spilling spools has clients wait 5 s, as a full one does. | [entry](fixed-bugs/slow-disk-called-full.md) |
 | With a zone down, a team whose two nodes are both starved keeps its shards. | [entry](decisions/where-the-time-goes.md#the-table) |
 | Haste did not begin on one idle machine, so p99 at 5,000 a second was 18 ms and not 10. | [entry](decisions/haste.md) |
 | An index that offers one part of a payout in successive answers gets it paid each time. A frozen payer's transfer seldom names the freeze. | [entry](decisions/breaking-freezes.md) |

@@ -24,6 +24,9 @@ Subject: Restores and audits
 
 The rehearsal had six workers, and shared its machine with builds at a load of 300. Its streams were short, so it shows that the path works, and little of the gain.
 
+One node's part of the full ledger, 111 million coins in three shards, loaded from a directory in 90 s on two shared cores. It took 3.3 GiB, and 10 GB of disk.
+The pass for spends took 15 s of CPU for those coins, or 5 for a share. So the worker that took 129 s had probably waited for its stores.
+
 ## Late workers
 
 The command's patience goes by its own share, which says little about a smaller machine. The harm was in what followed. It finished each share that it had begun, even if the worker's result had come. And a worker that it had overtaken went on too, and so was late for the next chore.

@@ -138,6 +138,7 @@
 - [A start writes pages that are long archived, and so needs room on the disk](replay-spills-archived-pages.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
+- [A disk that was only slow refused payments as if it were full, and nothing said so](slow-disk-called-full.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
 - [While a store was down, spools filled a small node's memory](spools-fill-memory.md)
 - [A start made a new log file although others were free](start-makes-a-new-log-file.md)

@@ -42,7 +42,7 @@ pub struct Watch {
 
 impl Watch {
     pub async fn run(self) {
-        let mut other_bytes_per_replica = 0;
+        let (mut other_bytes_per_replica, mut was_too_slow) = (0, false);
         for round in 0.. {
             let replicas = self.lanes.stats().await.replicas;
             let (free_bytes, reserve_bytes) = self.measure_disk();
@@ -64,7 +64,15 @@ impl Watch {
                 other_bytes_per_replica,
             };
             self.lanes.set_disk(usage, is_too_slow || free_bytes < reserve_bytes, snapshot_room);
-            let alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
+            let mut alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
+            if is_too_slow {
+                let message = raise_slow_disk(&mut alarms, self.id, &self.name);
+                // The alarm's kind may be raised already, and is then not logged again.
+                if !was_too_slow {
+                    tracing::warn!("{message}");
+                }
+            }
+            was_too_slow = is_too_slow;
             self.report(RaisedAlarms {
                 alarms,
                 disk_free_bytes: free_bytes,
@@ -115,5 +123,35 @@ impl Watch {
         if alarms != earlier {
             self.lanes.set_alarms(alarms);
         }
+    }
+}
+
+/// Says why a node that has memory and free disk refuses payments. It is no full disk to the directory, which would move replicas.
+fn raise_slow_disk(alarms: &mut Vec<Alarm>, id: NodeId, me: &str) -> String {
+    let (kind, message) = (
+        AlarmKind::ArchiveBehind,
+        format!(
+            "payments wait at {me} for the archive, and its disk cannot take them quickly enough, so its shards answer \
+             `ledger_full`. Speed up the stores or the disk"
+        ),
+    );
+    alarms.retain(|it| it.kind != kind);
+    alarms.push(Alarm { kind, node: Some(id), group: None, message: message.clone() });
+    alarms.sort_by_key(|it| it.kind);
+    message
+}
+
+#[test]
+fn a_disk_that_is_too_slow_for_the_spools_is_named_in_place_of_their_lateness() {
+    let alarm = |kind| Alarm { kind, node: Some(NodeId(1)), group: None, message: "late".into() };
+    for mut alarms in [Vec::new(), vec![alarm(AlarmKind::ArchiveBehind)]] {
+        alarms.push(alarm(AlarmKind::ArchiveUnusable));
+        raise_slow_disk(&mut alarms, NodeId(1), "a");
+        assert!(alarms.len() == 2 && alarms.contains(&alarm(AlarmKind::ArchiveUnusable)));
+        assert!(
+            alarms
+                .iter()
+                .any(|it| it.kind == AlarmKind::ArchiveBehind && it.message.contains("`ledger_full`"))
+        );
     }
 }
