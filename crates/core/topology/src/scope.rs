@@ -32,6 +32,8 @@ pub enum Scope {
     Feed,
     /// See the status, the alarms and the console, and change nothing. It includes `metrics`, and shows no payment.
     View,
+    /// Marks a signer: a credential that has an Ed25519 public key in the place of a token's hash. Since format 27.
+    Sign,
 }
 
 /// A node divides its feed equally among these groups of tokens, so that no crowd of readers can hold back the follower or the

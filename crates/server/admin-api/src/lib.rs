@@ -162,6 +162,16 @@ fn default_rate_limit() -> Option<NonZeroU32> {
     Some(Credential::DEFAULT_RATE_LIMIT)
 }
 
+/// A key whose holder may sign tokens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signer {
+    /// Of Ed25519.
+    pub key: PublicKey,
+    /// The most that its tokens may do, all of them together.
+    pub credential: CredentialInfo,
+}
+
 /// A new credential with its token, which is never shown again.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Issued {

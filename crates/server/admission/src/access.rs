@@ -1,6 +1,7 @@
 //! Who may use the public API.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use governor::clock::MonotonicClock;
@@ -8,9 +9,11 @@ use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied};
 pub use tollgate_directory::client_of;
 use tollgate_directory::{Credential, View};
-use tollgate_topology::{ClientId, FeedShare};
+use tollgate_payment::{LedgerId, PublicKey};
+use tollgate_topology::{ClientId, FeedShare, Scope};
 
 use crate::rate_limit::RateLimit;
+use crate::signed::{SignedToken, Verifier, signer_of};
 
 /// The client ID of every caller at a node that requires no credentials.
 pub const ANYONE: ClientId = ClientId(0);
@@ -28,34 +31,39 @@ pub fn new_token() -> String {
 ///
 /// Its client ID is none that a token of this view has or had, since shards know a revoked token only by that.
 pub fn new_dated_token(view: &View) -> String {
-    let hashes = view.credentials.iter().map(|it| &it.token_sha256).chain(&view.revoked);
     loop {
         let token = format!("{}_{}", new_token(), unix_s());
-        let client = client_of(&Credential::hash(&token));
-        if hashes.clone().all(|hash| client_of(hash) != client) {
+        if !is_client_taken(view, client_of(&Credential::hash(&token))) {
             return token;
         }
     }
 }
 
+/// Whether a credential of this view has or had that ID.
+pub fn is_client_taken(view: &View, client: ClientId) -> bool {
+    view.credentials.iter().map(|it| &it.token_sha256).chain(&view.revoked).any(|it| client_of(it) == client)
+}
+
 /// Why a node refuses a token that is not on its keyring. `is_confirmed` says whether that keyring is known to be recent.
-pub fn refusal_of_unknown(token: &str, is_confirmed: impl FnOnce() -> bool) -> Denied {
+pub fn refusal_of_unknown(token: &str, is_confirmed: impl Fn() -> bool) -> Denied {
     let issued_s = token.strip_prefix("tg_").and_then(|rest| rest.split_once('_')?.1.parse::<u64>().ok());
     match issued_s {
         Some(issued_s) if issued_s.abs_diff(unix_s()) <= NEW_TOKEN_S || !is_confirmed() => {
             Denied::NotYetKnown
         }
+        None if signer_of(token).is_some() && !is_confirmed() => Denied::NotYetKnown,
         _ => Denied::Unknown,
     }
 }
 
-fn unix_s() -> u64 {
+/// The time by which tokens expire.
+pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// The cluster's credentials, arranged for looking up.
-#[derive(Default)]
 pub struct Keyring {
+    verifier: Verifier,
     /// That of the view from which they came.
     version: Option<u64>,
     clients: HashMap<ClientId, FeedShare>,
@@ -68,6 +76,19 @@ pub struct Keyring {
 }
 
 impl Keyring {
+    /// It knows no credential until it follows a view.
+    pub fn new(ledger: LedgerId) -> Self {
+        Self {
+            verifier: Verifier::new(ledger),
+            version: None,
+            clients: HashMap::new(),
+            by_token: HashMap::new(),
+            rate_limits: HashMap::new(),
+            ever_known: HashSet::new(),
+            banned: BTreeSet::new(),
+        }
+    }
+
     /// Takes the view's credentials, unless it has newer ones.
     pub fn follow(&mut self, View { version, credentials, .. }: &View) {
         if self.version >= Some(*version) {
@@ -100,13 +121,33 @@ impl Keyring {
         self.clients.retain(|client, _| !self.banned.contains(client));
     }
 
+    /// All tokens of a signer are one client, so they share its limits and quotas, and end with it.
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
-        let credential = self.credential(token)?;
-        Ok(Caller { client: client_id(credential), scopes: credential.scopes.iter().copied().collect() })
+        let (credential, signed) = self.judge(token)?;
+        let is_given = |scope: &Scope| signed.as_ref().is_none_or(|it| it.scopes.contains(scope));
+        let scopes = credential.scopes.iter().copied().filter(is_given).collect();
+        Ok(Caller { client: client_id(credential), scopes })
     }
 
-    pub fn credential(&self, token: Option<&str>) -> Result<&Credential, Denied> {
-        self.credential_by_hash(token.map(Credential::hash))
+    /// The owners whose payments the token may see. An empty set means all.
+    pub fn owners(&self, token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
+        let (credential, signed) = self.judge(token)?;
+        let Some(signed) = signed else { return Ok(credential.owners.clone()) };
+        let is_allowed = |it: &PublicKey| credential.owners.is_empty() || credential.owners.contains(it);
+        let owners = BTreeSet::from_iter(signed.owners.iter().copied().filter(is_allowed));
+        if owners.is_empty() { Err(Denied::OtherOwner) } else { Ok(owners) }
+    }
+
+    /// The token's own credential, or its signer's.
+    fn judge(&self, token: Option<&str>) -> Result<(&Credential, Option<Arc<SignedToken>>), Denied> {
+        let token = token.ok_or(Denied::Missing)?;
+        let key = signer_of(token);
+        let credential =
+            self.credential_by_hash(Some(key.map_or_else(|| Credential::hash(token), |it| it.0)))?;
+        if credential.scopes.contains(&Scope::Sign) != key.is_some() {
+            return Err(Denied::Unknown);
+        }
+        Ok((credential, key.map(|key| self.verifier.verify(token, key, unix_s())).transpose()?))
     }
 
     pub fn credential_by_hash(&self, token_sha256: Option<[u8; 32]>) -> Result<&Credential, Denied> {
@@ -143,8 +184,8 @@ fn client_id(credential: &Credential) -> ClientId {
 }
 
 /// The names are those that the manual gives. A token for some owners can serve neither a follower nor an index.
-fn feed_share(Credential { name, owners, rate_limit, .. }: &Credential) -> FeedShare {
-    let is_named = |word| owners.is_empty() && name.starts_with(word);
+fn feed_share(Credential { name, scopes, owners, rate_limit, .. }: &Credential) -> FeedShare {
+    let is_named = |word| owners.is_empty() && !scopes.contains(&Scope::Sign) && name.starts_with(word);
     match rate_limit {
         _ if is_named("follower") => FeedShare::Follower,
         _ if is_named("index") => FeedShare::Index,

@@ -13,14 +13,21 @@ mod queues;
 mod rate_limit;
 mod screen;
 mod signatures;
+mod signed;
 mod spent;
 mod stream;
 mod suspicion;
 
-pub use access::{ANYONE, Keyring, check_name, client_of, new_dated_token, new_token, refusal_of_unknown};
+pub use access::{
+    ANYONE, Keyring, check_name, client_of, is_client_taken, new_dated_token, new_token, refusal_of_unknown,
+    unix_s,
+};
 pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;
 pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker, StreamRun};
+pub use signed::{
+    Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, SIGNERS_FORMAT, SignedToken, Verifier, signer_of,
+};
 pub use stream::AdmittedStream;
 pub use tollgate_flow::{Busyness, Closures};

@@ -9,16 +9,18 @@ use axum::body::{Body, HttpBody};
 use axum::http::{Request, Version, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tollgate_topology::ClientId;
 
 use crate::backlog::{Backlog, BodyProgress};
 use crate::memory::{Charge, ConnectionMemory};
 use crate::meter::{Meter, MeteredResponse, READING_TOO_LITTLE};
 use crate::quota::{Quota, Share};
-use crate::{ApiError, Limits, Service, anonymous::Allowance, auth::bearer_token};
+use crate::{ApiError, Denied, Limits, Service, anonymous::Allowance, auth::bearer_token};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// For how long a connection may show no signed token after a forged one, which cost a check of its signature.
+const PAUSE_AFTER_FORGERY: Duration = Duration::from_secs(1);
 /// About what a gRPC call needs for its task and its buffers, which is more than any other request.
 const BYTES_PER_REQUEST: usize = 16 << 10;
 /// What a header needs beyond its text.
@@ -42,6 +44,7 @@ pub(crate) struct Account<'a> {
     memory: &'a ConnectionMemory,
     backlog: &'a Backlog,
     owner: Mutex<Option<ConnectionOwner>>,
+    forged_at: Mutex<Option<Instant>>,
 }
 
 /// The first client to show a token with the `pay` or `feed` scope on the connection.
@@ -53,6 +56,8 @@ struct ConnectionOwner {
 
 /// A request's shares of the quotas of its client, which is the caller, or else the connection's owner.
 pub(crate) struct Admitted {
+    /// It is refused, but the refusal counts like any response.
+    is_paused: bool,
     request: Option<Share<ClientId>>,
     head: Charge,
     body: Option<BodyProgress>,
@@ -87,12 +92,26 @@ impl<'a> Account<'a> {
         memory: &'a ConnectionMemory,
         backlog: &'a Backlog,
     ) -> Self {
-        Self { service, quotas, allowance, memory, backlog, owner: Mutex::new(None) }
+        Self {
+            service,
+            quotas,
+            allowance,
+            memory,
+            backlog,
+            owner: Mutex::new(None),
+            forged_at: Mutex::new(None),
+        }
     }
 
     pub fn admit(&self, from: IpAddr, asked: &Request<impl HttpBody>) -> Result<Admitted, Refused> {
         let token = bearer_token(asked.headers());
-        let (caller, mut owner) = (self.service.authenticate(token).ok(), self.owner.lock());
+        let is_paused = token.is_some_and(|it| it.contains('.'))
+            && self.forged_at.lock().is_some_and(|it| it.elapsed() < PAUSE_AFTER_FORGERY);
+        let judged = if is_paused { Err(Denied::Unknown) } else { self.service.authenticate(token) };
+        if judged == Err(Denied::Forged) {
+            *self.forged_at.lock() = Some(Instant::now());
+        }
+        let (caller, mut owner) = (judged.ok(), self.owner.lock());
         let payer = caller.filter(|caller| caller.scopes.is_client());
         if let (Some(payer), None) = (payer, &*owner)
             && let Some(share) = self.quotas.connections.take(payer.client, 1)
@@ -128,6 +147,7 @@ impl<'a> Account<'a> {
         let uri_bytes = uri.path_and_query().map_or(0, |it| it.as_str().len())
             + uri.authority().map_or(0, |it| it.as_str().len());
         Ok(Admitted {
+            is_paused,
             request,
             head: self.memory.charge(BYTES_PER_REQUEST + uri_bytes + headers.sum::<usize>()),
             body: (!asked.body().is_end_stream()).then(|| self.backlog.begin_body()),
@@ -165,8 +185,14 @@ impl Admitted {
         // The path decides, since the gRPC routes do not check the content type.
         let is_call =
             ["/tollgate.", "/grpc."].iter().any(|package| request.uri().path().starts_with(package));
-        let mut response =
-            routes(request.map(|body| self.request_bytes.count(body, self.body, is_call))).await;
+        let request = request.map(|body| self.request_bytes.count(body, self.body, is_call));
+        let mut response = if self.is_paused {
+            drop(request);
+            let why = "this connection has just carried a forged token";
+            ApiError::rate_limited(why).retry_after(PAUSE_AFTER_FORGERY).into_response()
+        } else {
+            routes(request).await
+        };
         let Some(mut unsent) = self.response_bytes else { return response };
         if !unsent.grow(response.body().size_hint().exact().unwrap_or(0) as usize) {
             response = ApiError::rate_limited(READING_TOO_LITTLE).into_response();

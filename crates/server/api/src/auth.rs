@@ -32,6 +32,10 @@ pub enum Denied {
     Expired,
     #[error("the credential has been revoked")]
     Revoked,
+    #[error("the signed token is not valid: {0}")]
+    Invalid(&'static str),
+    #[error("the token's signature is not that of the key which it names")]
+    Forged,
     #[error("this call needs a credential with the `{0}` scope")]
     ScopeMissing(Scope),
     #[error("the credential may see only the payments of some owners, and this is none of them")]
@@ -44,6 +48,9 @@ pub enum Denied {
     /// This too is worth a retry.
     #[error("this node has not heard of the credential, which may be too new for it")]
     NotYetKnown,
+    /// And so is this.
+    #[error("too many new tokens of this signer have come within a second")]
+    TooManyNewTokens,
 }
 
 impl From<Denied> for ApiError {
@@ -53,6 +60,8 @@ impl From<Denied> for ApiError {
             Denied::Unknown => "credential_unknown",
             Denied::Expired => "credential_expired",
             Denied::Revoked => "credential_revoked",
+            Denied::Invalid(_) | Denied::Forged => "credential_invalid",
+            Denied::TooManyNewTokens => return Self::rate_limited(&denied.to_string()),
             Denied::NotYetKnown => {
                 let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "credential_too_new", denied);
                 return error.retry_after(Duration::from_millis(250));
@@ -72,7 +81,9 @@ impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
         match denied {
             Denied::ScopeMissing(_) | Denied::OtherOwner => Self::permission_denied(denied.to_string()),
-            Denied::Unconfirmed | Denied::NotYetKnown => Self::unavailable(denied.to_string()),
+            Denied::Unconfirmed | Denied::NotYetKnown | Denied::TooManyNewTokens => {
+                Self::unavailable(denied.to_string())
+            }
             _ => Self::unauthenticated(denied.to_string()),
         }
     }
@@ -126,7 +137,8 @@ impl dyn Service {
             Ok((scopes, _)) if !scopes.allows(Scope::Feed) => Level::ScopeMissing,
             Ok((_, owners)) if owners.contains(&owner) => Level::Owner,
             Ok((_, owners)) if !owners.is_empty() => Level::OtherOwner,
-            Ok((scopes, _)) if scopes.allows(Scope::Admin) => Level::Owner,
+            // A signer speaks for each owner, as does an admin.
+            Ok((scopes, _)) if scopes.allows(Scope::Sign) => Level::Owner,
             Ok(_) => Level::Reader,
             Err(Denied::Missing) => Level::Missing,
             Err(Denied::Expired) => Level::Expired,

@@ -139,8 +139,11 @@ impl<'a> Parts<'a> {
             storage.clone(),
         ));
 
-        let access =
-            Arc::new(Access::new(Confirmation::new(id, config.secure, view.subscribe()), lanes.clone()));
+        let access = Arc::new(Access::new(
+            genesis.ledger.id,
+            Confirmation::new(id, config.secure, view.subscribe()),
+            lanes.clone(),
+        ));
         let share_of = {
             let access = access.clone();
             Box::new(move |client| access.keyring().feed_share(client))

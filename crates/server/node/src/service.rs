@@ -233,9 +233,7 @@ impl Service for PublicService {
 
     fn visible_owners(&self, bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
         match self.access.are_required() {
-            true => {
-                self.access.keyring().credential(bearer_token).map(|credential| credential.owners.clone())
-            }
+            true => self.access.keyring().owners(bearer_token),
             false => Ok(BTreeSet::new()),
         }
     }

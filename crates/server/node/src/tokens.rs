@@ -11,6 +11,7 @@ use tollgate_api::{Caller, Denied, Scope};
 use tollgate_directory::View;
 use tollgate_lane::Tally;
 use tollgate_operator::{Certainty, Tokens};
+use tollgate_payment::LedgerId;
 use tollgate_topology::{ClientId, GroupId, NodeId};
 
 use crate::confirmation::Confirmation;
@@ -25,8 +26,8 @@ pub struct Access {
 }
 
 impl Access {
-    pub fn new(confirmation: Confirmation, lanes: Lanes) -> Self {
-        Self { keyring: RwLock::default(), lanes, confirmation, lease: Lease::default() }
+    pub fn new(ledger: LedgerId, confirmation: Confirmation, lanes: Lanes) -> Self {
+        Self { keyring: RwLock::new(Keyring::new(ledger)), lanes, confirmation, lease: Lease::default() }
     }
 
     pub fn keyring(&self) -> RwLockReadGuard<'_, Keyring> {

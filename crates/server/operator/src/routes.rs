@@ -11,9 +11,10 @@ use axum::{Extension, Json, Router, response::IntoResponse};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
     AbandonWitnesses, Abandoned, AddWitness, Audit, Authorities, CredentialInfo, FormatRaise, Issued,
-    Issuers, LostNodes, NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Statement, WitnessList,
+    Issuers, LostNodes, NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Signer, Statement,
+    WitnessList,
 };
-use tollgate_admission::{check_name, new_dated_token};
+use tollgate_admission::{SIGNERS_FORMAT, check_name, client_of, is_client_taken, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
@@ -72,6 +73,7 @@ pub fn routes() -> Router<Arc<Operator>> {
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
+        .route("/v1/admin/signers", post(register))
         .route("/v1/node/spans", post(spans).layer(leased));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
@@ -361,7 +363,40 @@ async fn issue(
     headers: HeaderMap,
     wanted: JsonParam<CredentialInfo>,
 ) -> Result<Json<Issued>> {
-    let CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners } = read(wanted)?;
+    let wanted = read(wanted)?;
+    if wanted.scopes.contains(&Scope::Sign) {
+        return Err(ApiError::bad_request("only a registered key has the scope `sign`").at_field("scopes"));
+    }
+    let (name, token) = (wanted.name.clone(), new_dated_token(&node.view.borrow()));
+    add_credential(&node, &headers, checked(wanted, Credential::hash(&token))?).await?;
+    Ok(Json(Issued { name, token }))
+}
+
+async fn register(node: ThisNode, headers: HeaderMap, signer: JsonParam<Signer>) -> Result {
+    let Signer { key, credential } = read(signer)?;
+    let mut credential = checked(credential, key.0)?;
+    if !credential.scopes.iter().all(|it| matches!(it, Scope::Pay | Scope::Feed)) {
+        return Err(ApiError::bad_request("a signer can have only `pay` and `feed`").at_field("scopes"));
+    }
+    if key.is_weak() {
+        return Err(ApiError::bad_request("anybody can sign for this key").at_field("key"));
+    }
+    let (view, conflict) =
+        (node.view.borrow().clone(), |why| ApiError::new(StatusCode::CONFLICT, "refused", why));
+    if !view.format.uses(SIGNERS_FORMAT) {
+        return Err(conflict("signers need format 27: finish the upgrade first"));
+    }
+    if is_client_taken(&view, client_of(&key.0)) {
+        return Err(conflict(
+            "this key, or a credential that begins like it, is or was in use: make another",
+        ));
+    }
+    credential.scopes.insert(Scope::Sign);
+    add_credential(&node, &headers, credential).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+fn checked(wanted: CredentialInfo, token_sha256: [u8; 32]) -> Result<Credential> {
+    let CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners } = wanted;
     check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
     if scopes.is_empty() {
         return Err(ApiError::bad_request("a credential needs at least one scope").at_field("scopes"));
@@ -375,13 +410,15 @@ async fn issue(
     if owners.len() > MAX_OWNERS {
         return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));
     }
-    let token = new_dated_token(&node.view.borrow());
-    let credential =
-        Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
+    Ok(Credential { name, scopes, token_sha256, expires_unix_s, rate_limit, owners })
+}
+
+async fn add_credential(node: &ThisNode, headers: &HeaderMap, credential: Credential) -> Result<()> {
+    let name = credential.name.clone();
     let is_revoked =
         |view: &View| view.credential(&name).is_some_and(|it| view.revoked.contains(&it.token_sha256));
-    match give(&node, &headers, DirectoryCommand::Issue(credential)).await {
-        Ok(_) => Ok(Json(Issued { name, token })),
+    match give(node, headers, DirectoryCommand::Issue(credential)).await {
+        Ok(_) => Ok(()),
         Err(taken @ CommandError::NameTaken(_)) if is_revoked(&node.view.borrow()) => {
             let message = format!(
                 "{taken} until `tollgate credential revoke {name}` has succeeded. Repeat that, or choose another name"

@@ -322,6 +322,8 @@ async fn open_in_place(format: u16) {
         );
     }
     check_after_crash(&mut old, "1657", 5).await;
+    let register = format!("credential register platform --key {}", crate::support::new_key().public());
+    assert!(format >= 27 || old.refusal(&register).contains("need format 27"));
     succeed(&mut old.command("upgrade"));
     assert_eq!(old.run("status")["format"]["in_use"], FORMAT);
     for node in old.local.nodes() {

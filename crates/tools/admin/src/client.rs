@@ -16,7 +16,8 @@ use tollgate_trace::Span;
 
 use crate::{
     Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, FormatRaise,
-    FreezeSummary, Issued, Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, WitnessList,
+    FreezeSummary, Issued, Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, Signer,
+    WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -268,6 +269,11 @@ impl Admin {
     /// Every node learns of it within about a second.
     pub async fn issue(&self, credential: &CredentialInfo) -> Result<Issued, Error> {
         self.fetch(self.request(Method::POST, "/v1/admin/credentials").json(credential)).await
+    }
+
+    /// Every node learns of it within about a second. It is listed and revoked like any credential.
+    pub async fn register(&self, signer: &Signer) -> Result<(), Error> {
+        self.act(self.request(Method::POST, "/v1/admin/signers").json(signer)).await
     }
 
     pub async fn revoke(&self, name: &str) -> Result<(), Error> {

@@ -11,6 +11,7 @@ mod money;
 mod outages;
 mod probes;
 mod running;
+mod signed_tokens;
 pub mod transfers;
 mod webhooks;
 

@@ -22,11 +22,16 @@ pub fn create_key(path: &Path) -> Result<SecretKey, WalletError> {
 }
 
 pub fn read_key(path: &Path) -> Result<SecretKey, WalletError> {
+    read_seed(path).map(|seed| SecretKey::from_seed(&seed))
+}
+
+/// The 32 secret bytes in a key's file.
+pub fn read_seed(path: &Path) -> Result<[u8; 32], WalletError> {
     at(path, || {
         let mut seed = [0; 32];
         hex::decode_to_slice(fs::read_to_string(path)?.trim(), &mut seed)
             .map_err(|_| io::Error::other("a key file holds 64 hexadecimal digits"))?;
-        Ok(SecretKey::from_seed(&seed))
+        Ok(seed)
     })
 }
 

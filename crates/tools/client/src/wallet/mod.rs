@@ -37,7 +37,7 @@ use tollgate_payment::{
 
 pub use commands::{Args, IssuerArgs, read_issuer, run};
 pub use error::WalletError;
-pub use files::{create_key, read_key, read_policy, read_text};
+pub use files::{create_key, read_key, read_policy, read_seed, read_text};
 pub use updating::Search;
 
 use self::once::{Anchor, in_time};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{HeaderMap, StatusCode, request::Parts};
-use tollgate_admission::refusal_of_unknown;
+use tollgate_admission::{SignedToken, refusal_of_unknown, signer_of, unix_s};
 use tollgate_api::{ApiError, Denied, Scope, Service, bearer_token};
 use tollgate_index_store::{Account, Database, Layout, Snapshot, State};
 use tollgate_payment::{Address, Asset, PublicKey};
@@ -37,6 +37,7 @@ pub(super) struct Caller {
     /// A payment up to this timestamp may have a refund that an old restore has covered.
     pub covered_until_us: u64,
     if_unknown: Denied,
+    signed: Option<Arc<SignedToken>>,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -48,7 +49,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let path = path.map_err(|it| bad_address(it.to_string()))?;
         let Address(owner) =
             Address::parse_or_key(&path["address"]).map_err(|it| bad_address(it.to_string()))?;
-        let mut caller = Self::unjudged(api, &parts.headers, owner)?;
+        let mut caller = Self::verified(api, &parts.headers, owner).await?;
         let access = caller.judge().await?;
         caller.last_loss_us = access.last_loss_us;
         (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
@@ -74,8 +75,21 @@ impl Drop for Caller {
 }
 
 impl Caller {
-    fn unjudged(api: &Arc<Api>, headers: &HeaderMap, owner: PublicKey) -> Result<Self, ApiError> {
+    /// Checks the token's signature, if it has one. That is done only for a key that the cluster has lately vouched for.
+    async fn verified(api: &Arc<Api>, headers: &HeaderMap, owner: PublicKey) -> Result<Self, ApiError> {
         let token = bearer_token(headers);
+        if token.and_then(signer_of).is_some_and(|key| !api.tokens.is_known(Some(key.0))) {
+            Self::unjudged(api, token, None, owner)?.judge_token().await?;
+        }
+        Self::unjudged(api, token, api.tokens.verify(token)?, owner)
+    }
+
+    fn unjudged(
+        api: &Arc<Api>,
+        token: Option<&str>,
+        signed: Option<Arc<SignedToken>>,
+        owner: PublicKey,
+    ) -> Result<Self, ApiError> {
         let token_sha256 = tokens::hash(token);
         let if_unknown = refusal_of_unknown(token.unwrap_or_default(), || true);
         let under_way = api.tokens.begin_request(token_sha256);
@@ -89,6 +103,7 @@ impl Caller {
             lost_until_us: 0,
             covered_until_us: 0,
             if_unknown,
+            signed,
         };
         if under_way > REQUESTS_PER_TOKEN {
             let why = format!("a token may have {REQUESTS_PER_TOKEN} requests under way");
@@ -102,7 +117,7 @@ impl Caller {
     /// For a request that names its owners in its body, which is read only for a token that was valid lately.
     /// [Judge](Self::judge_payers) each.
     pub async fn of_any_owner(api: &Arc<Api>, headers: &HeaderMap) -> Result<Self, ApiError> {
-        let caller = Self::unjudged(api, headers, PublicKey([0; 32]))?;
+        let caller = Self::verified(api, headers, PublicKey([0; 32])).await?;
         if api.tokens.authenticate(bearer_token(headers)).is_err() {
             caller.judge_token().await?;
         }
@@ -145,6 +160,10 @@ impl Caller {
         let access = self.access(owner).await.map_err(cluster_failed)?;
         let is_valid = matches!(access.level(), Level::Owner | Level::Reader | Level::OtherOwner);
         self.api.tokens.note(self.token_sha256, is_valid);
+        let access = match &self.signed {
+            Some(signed) if is_valid => narrow(access, signed, owner)?,
+            _ => access,
+        };
         let denied = match access.level() {
             Level::Owner | Level::Reader => return Ok(Some(access)),
             Level::OtherOwner => return Ok(None),
@@ -196,6 +215,21 @@ impl Caller {
     pub fn is_served_by(&self, (epoch, until_us): Moment) -> bool {
         epoch >= self.needed.0 && until_us >= self.needed.1
     }
+}
+
+/// What a signed token may do, given what its signer may.
+fn narrow(mut access: Access, signed: &SignedToken, owner: PublicKey) -> Result<Access, Denied> {
+    if signed.expires_unix_s <= unix_s() {
+        return Err(Denied::Expired);
+    }
+    if !signed.scopes.contains(&Scope::Feed) {
+        return Err(Denied::ScopeMissing(Scope::Feed));
+    }
+    if !signed.owners.contains(&owner) {
+        access.set_level(Level::OtherOwner);
+    }
+    let may_pay = access.may_pay.map(|it| it && signed.scopes.contains(&Scope::Pay));
+    Ok(Access { is_for_every_owner: false, may_pay, ..access })
 }
 
 pub(super) fn cluster_failed(error: tollgate_client::Error) -> ApiError {

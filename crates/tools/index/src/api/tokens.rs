@@ -4,11 +4,13 @@
 //! token. That decides only which limits apply. Each request [is judged](super::caller) afresh.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use tollgate_admission::{SignedToken, Verifier, signer_of, unix_s};
 use tollgate_api::{Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_payment::{ClientRequest, Ledger};
 use tollgate_topology::ClientId;
@@ -16,11 +18,12 @@ use tollgate_topology::ClientId;
 /// A token that has no request under way counts as a client's for this long after it was last found valid.
 const KNOWN_FOR: Duration = Duration::from_secs(60);
 
-/// `None` stands for a request without a token.
+/// `None` stands for a request without a token. A signed token goes by its signer's key, as it does in the cluster.
 pub(super) type TokenHash = Option<[u8; 32]>;
 
 pub(super) struct Tokens {
     ledger: Ledger,
+    verifier: Verifier,
     uses: Mutex<HashMap<TokenHash, Use>>,
 }
 
@@ -37,12 +40,21 @@ impl Use {
 }
 
 pub(super) fn hash(token: Option<&str>) -> TokenHash {
-    token.map(|it| Sha256::digest(it).into())
+    token.map(|it| signer_of(it).map_or_else(|| Sha256::digest(it).into(), |key| key.0))
 }
 
 impl Tokens {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, uses: Mutex::default() }
+        Self { ledger, verifier: Verifier::new(ledger.id), uses: Mutex::default() }
+    }
+
+    pub fn is_known(&self, token: TokenHash) -> bool {
+        self.uses.lock().get(&token).is_some_and(|it| it.valid_at.is_some() && it.is_recent())
+    }
+
+    /// `None` if it is no signed token. Whether its signer is registered is for the cluster to say.
+    pub fn verify(&self, token: Option<&str>) -> Result<Option<Arc<SignedToken>>, Denied> {
+        token.and_then(|it| Some(self.verifier.verify(it, signer_of(it)?, unix_s()))).transpose()
     }
 
     /// Returns how many requests the token then has under way.
@@ -73,13 +85,14 @@ impl Service for Tokens {
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
-        let token = hash(token);
-        let is_known = self.uses.lock().get(&token).is_some_and(|it| it.valid_at.is_some() && it.is_recent());
+        let (text, token) = (token, hash(token));
+        if !self.is_known(token) {
+            return Err(Denied::Unknown);
+        }
+        self.verify(text)?;
         // Where the cluster asks for no token, callers cannot be told apart, and must not share one client's limits.
         let client = token.map_or_else(rand::random, |[a, b, c, d, ..]| u32::from_be_bytes([a, b, c, d]));
-        is_known
-            .then(|| Caller { client: ClientId(client), scopes: Scope::Feed.into() })
-            .ok_or(Denied::Unknown)
+        Ok(Caller { client: ClientId(client), scopes: Scope::Feed.into() })
     }
 
     fn ask(&self, _: Caller, _: Vec<(Tag, ClientRequest<Bytes>)>, _: Replier) {
