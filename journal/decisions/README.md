@@ -20,7 +20,6 @@
 - [Testing](#testing)
 - [The code and its documents](#the-code-and-its-documents)
 - [Recovery before witnesses](#recovery-before-witnesses)
-- [No subject](#no-subject)
 
 ## Claims and rivals
 
@@ -198,6 +197,7 @@
 - [Replacing the certificate authority](replacing-the-authority.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [Attacking the security fixes](security-review.md)
+- [One key signs the tokens of many owners](signed-tokens.md)
 
 ## Assets, issuers and imports
 
@@ -285,7 +285,3 @@
 - [Three more twin bugs, and the end of inheritance](naming-starts.md)
 - [Rejoining, and the holes in it](rejoining.md)
 - [When a replica may say that it is current](saying-current.md)
-
-## No subject
-
-- [One key signs the tokens of many owners](signed-tokens.md)

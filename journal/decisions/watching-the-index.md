@@ -14,6 +14,11 @@ Wallets and transfers came to depend on the index, whose only sign of health was
 - **The delay of webhooks** has no metric. The stored due times are zero after a rewind or a change, so the oldest says nothing. Failures of the senders are counted instead.
 - **The chart** runs one process. Several readers, or processes with `--api-only`, are left to the operator.
 
+## A node that hangs
+
+With one node of three paused, a process with no requests was unready for 28 s. A look gave up after 3 s, and the client leaves a silent node only after 4 s, so each look began at the same node.
+A look now asks twice at once: as before, and with a client that moves on after a second. The second alone would call a slow cluster dead.
+
 ## Sizing
 
 A review of deabbc1e ran the index on PostgreSQL once, on five Xeon cores with its files in memory, at 18,000 `retail` payments a second among 200,000 owners. Each took 152 µs, left 1,230 bytes and wrote 20,000.

@@ -10,7 +10,7 @@ use tollgate_admin::{CredentialInfo, Scope, Signer};
 use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::{create_key, read_seed};
 use tollgate_directory::Credential;
-use tollgate_node::{Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, check_name};
+use tollgate_node::{Audience, Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, check_name};
 use tollgate_payment::{Address, LedgerId, PublicKey};
 
 use crate::operate::{connect, print_json};
@@ -37,6 +37,8 @@ pub enum CredentialCommand {
         file: PathBuf,
     },
     /// Let the holder of a key sign short-lived tokens for owners. They share its scopes and limits
+    ///
+    /// A key has only the scopes `pay` and `feed`, and always a rate limit.
     Register {
         #[command(flatten)]
         rights: Rights,
@@ -141,10 +143,8 @@ pub async fn run(command: CredentialCommand) -> Result<()> {
             );
             let exp = (SystemTime::UNIX_EPOCH.elapsed()? + valid_for).as_secs();
             let owners = owner.iter().map(Address::to_string).collect();
-            println!(
-                "{}",
-                Claims { aud: ledger, exp, nbf: None, owners, scope }.sign(&read_seed(&key_file)?)
-            );
+            let claims = Claims { aud: Audience::One(ledger), exp, nbf: None, owners, scope };
+            println!("{}", claims.sign(&read_seed(&key_file)?));
         }
         CredentialCommand::Revoke { name, to } => {
             check_name(&name)?;

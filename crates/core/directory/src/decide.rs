@@ -6,7 +6,8 @@ use tollgate_probe::reached;
 use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
-    CommandError, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View,
+    CommandError, Credential, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View,
+    client_of,
     cluster::{ClusterModel, ShardHost},
     giving_up::groups_at_stake,
     monitor::ClusterMonitor,
@@ -87,6 +88,14 @@ pub(crate) fn command(
         DirectoryCommand::Issue(credential) => {
             if view.credential(&credential.name).is_some() {
                 return Err(CommandError::NameTaken(credential.name.clone()));
+            }
+            // Its giver chooses a signer's key, and two nodes may each have found it unused.
+            let is_twin =
+                |it: &&Credential| client_of(&it.token_sha256) == client_of(&credential.token_sha256);
+            if credential.scopes.contains(&Scope::Sign)
+                && let Some(twin) = view.credentials.iter().find(is_twin)
+            {
+                return Err(CommandError::NameTaken(twin.name.clone()));
             }
             // An admin's credential is small, and it must always be possible to replace one that has leaked.
             let bytes = borsh::object_length(&(&view.credentials, &view.revoked, credential))

@@ -138,6 +138,11 @@ impl Keyring {
         if owners.is_empty() { Err(Denied::OtherOwner) } else { Ok(owners) }
     }
 
+    /// Whether judging the token might take a check of its signature.
+    pub fn is_newly_signed(&self, token: &str) -> bool {
+        self.verifier.is_new(token)
+    }
+
     /// The token's own credential, or its signer's.
     fn judge(&self, token: Option<&str>) -> Result<(&Credential, Option<Arc<SignedToken>>), Denied> {
         let token = token.ok_or(Denied::Missing)?;

@@ -3,14 +3,14 @@
 //! A token's `kid` is its signer's public key, so anybody can check the signature. That proves only who signed it. What the signer
 //! may do, and whether it has been revoked, is for the [keyring](crate::Keyring) to say.
 //!
-//! A signature is checked once, and last. Good ones are rationed here for each key. Forged ones are rationed by the API for each
-//! connection, since a forger could otherwise use up the ration of any key that it names.
+//! A signature is checked once, and last. Good ones are rationed here for each key. Forged ones are rationed by the API for all
+//! keys together, since a forger could otherwise use up the ration of any key that it names.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use hashlink::LruCache;
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, TokenData, crypto, dangerous};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tollgate_api::{Denied, Scope};
@@ -36,8 +36,8 @@ const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 
 /// What a signed token says. Other claims are ignored.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Claims {
-    /// The ledger's ID.
-    pub aud: LedgerId,
+    /// It must name the ledger's ID.
+    pub aud: Audience,
     /// When it expires, in Unix seconds.
     pub exp: u64,
     /// When it begins.
@@ -50,6 +50,25 @@ pub struct Claims {
     pub scope: Option<String>,
 }
 
+/// RFC 7519 allows both forms, and some libraries write only the second.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Audience {
+    /// A ledger's ID.
+    One(LedgerId),
+    /// The token may be meant for other services too.
+    Several(Vec<String>),
+}
+
+impl Audience {
+    fn includes(&self, ledger: LedgerId) -> bool {
+        match self {
+            Self::One(one) => *one == ledger,
+            Self::Several(all) => all.iter().any(|it| it.parse().is_ok_and(|it: LedgerId| it == ledger)),
+        }
+    }
+}
+
 impl Claims {
     /// Makes the token, with the 32 secret bytes of the signer's key.
     pub fn sign(&self, seed: &[u8; 32]) -> String {
@@ -60,7 +79,7 @@ impl Claims {
     }
 
     fn check(&self, ledger: LedgerId, now_s: u64) -> Result<(), Denied> {
-        let why = if self.aud != ledger {
+        let why = if !self.aud.includes(ledger) {
             "it is for another ledger"
         } else if self.exp <= now_s {
             return Err(Denied::Expired);
@@ -125,6 +144,11 @@ impl Verifier {
         Self { ledger, remembered: Mutex::new(LruCache::new(REMEMBERED_TOKENS)), checked: Mutex::default() }
     }
 
+    /// Whether [`verify`](Self::verify) might have to check a signature for this token.
+    pub fn is_new(&self, token: &str) -> bool {
+        signer_of(token).is_some() && !self.remembered.lock().contains_key(&Credential::hash(token))
+    }
+
     /// `key` is the token's [`signer_of`].
     pub fn verify(&self, token: &str, key: PublicKey, now_s: u64) -> Result<Arc<SignedToken>, Denied> {
         let hash = Credential::hash(token);
@@ -141,19 +165,20 @@ impl Verifier {
     }
 
     fn read(&self, token: &str, key: PublicKey, now_s: u64) -> Result<Claims, Denied> {
-        let unproved = jsonwebtoken::dangerous::insecure_decode::<Claims>(token)
+        let TokenData { header, claims } = dangerous::insecure_decode::<Claims>(token)
             .map_err(|_| Denied::Invalid("it needs `aud`, `exp` and `owners`, in their right forms"))?;
-        if unproved.header.alg != Algorithm::EdDSA {
-            return Err(Denied::Invalid("its algorithm must be EdDSA"));
+        if header.alg != Algorithm::EdDSA || header.crit.is_some() {
+            return Err(Denied::Invalid("its algorithm must be EdDSA, with no `crit`"));
         }
-        unproved.claims.check(self.ledger, now_s)?;
+        claims.check(self.ledger, now_s)?;
         if self.count(key, now_s, 0) >= NEW_TOKENS_PER_S {
             return Err(Denied::TooManyNewTokens);
         }
-        let only_the_signature =
-            Validation { validate_exp: false, validate_aud: false, ..Validation::new(Algorithm::EdDSA) };
-        let proved = jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &only_the_signature);
-        let claims = proved.map_err(|_| Denied::Forged)?.claims;
+        let (message, signature) = token.rsplit_once('.').ok_or(Denied::Forged)?;
+        let public = DecodingKey::from_ed_der(&key.0);
+        if !crypto::verify(signature, message.as_bytes(), &public, Algorithm::EdDSA).unwrap_or(false) {
+            return Err(Denied::Forged);
+        }
         self.count(key, now_s, 1);
         Ok(claims)
     }
@@ -186,7 +211,7 @@ mod tests {
         let mut owner = [9; 32];
         owner[..4].copy_from_slice(&number.to_be_bytes());
         let owners = vec![PublicKey(owner).to_string()];
-        Claims { aud: LEDGER, exp: NOW + 3600, nbf: None, owners, scope: None }
+        Claims { aud: Audience::One(LEDGER), exp: NOW + 3600, nbf: None, owners, scope: None }
     }
 
     fn judge(verifier: &Verifier, token: &str, now_s: u64) -> Result<(), Denied> {
@@ -224,6 +249,26 @@ mod tests {
             assert!(signer_of(&changed).is_none() || judge(&verifier, &changed, NOW).is_err(), "{changed}");
         }
         assert_eq!(verifier.remembered.lock().len(), 1);
+    }
+
+    /// Otherwise one token could be made into many, which would use up its key's ration.
+    #[test]
+    fn a_signature_has_only_one_spelling() {
+        let (verifier, token) = (Verifier::new(LEDGER), claims(0).sign(&[1; 32]));
+        let endings = (' '..='~').map(|last| format!("{}{last}", &token[..token.len() - 1]));
+        let taken = endings
+            .chain([format!("{token}==")])
+            .filter(|it| signer_of(it).is_some() && judge(&verifier, it, NOW).is_ok());
+        assert_eq!(Vec::from_iter(taken), [&*token]);
+    }
+
+    #[test]
+    fn an_audience_may_be_a_list() {
+        let verdicts = [LEDGER, LedgerId([2; 16])].map(|ledger| {
+            let aud = Audience::Several(vec!["gateway".into(), ledger.to_string()]);
+            judge(&Verifier::new(LEDGER), &Claims { aud, ..claims(0) }.sign(&[1; 32]), NOW)
+        });
+        assert_eq!(verdicts, [Ok(()), Err(Denied::Invalid("it is for another ledger"))]);
     }
 
     #[test]

@@ -3,11 +3,12 @@
 //!
 //! This accounting happens before routing, so it bounds every route alike.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
 use axum::http::{Request, Version, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use governor::{DefaultDirectRateLimiter, RateLimiter};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tollgate_topology::ClientId;
@@ -19,7 +20,9 @@ use crate::quota::{Quota, Share};
 use crate::{ApiError, Denied, Limits, Service, anonymous::Allowance, auth::bearer_token};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// For how long a connection may show no signed token after a forged one, which cost a check of its signature.
+/// So many forged tokens pause nobody, since a proxy's connection carries everybody's. Their checks take about a tenth of a core.
+const FORGERIES_PER_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+/// Beyond those, a connection that has carried one may show no new signed token for this long.
 const PAUSE_AFTER_FORGERY: Duration = Duration::from_secs(1);
 /// About what a gRPC call needs for its task and its buffers, which is more than any other request.
 const BYTES_PER_REQUEST: usize = 16 << 10;
@@ -34,6 +37,8 @@ pub(crate) struct ClientQuotas {
     requests: Quota<ClientId>,
     request_bytes: Quota<ClientId>,
     response_bytes: Quota<ClientId>,
+    /// Of all connections together.
+    forgeries: Arc<DefaultDirectRateLimiter>,
 }
 
 /// The accounting state of one connection.
@@ -80,6 +85,7 @@ impl ClientQuotas {
             requests: Quota::new(limits.requests_per_client),
             request_bytes: Quota::new(limits.body_bytes_per_client),
             response_bytes: Quota::new(limits.response_bytes_per_client),
+            forgeries: Arc::new(RateLimiter::direct(governor::Quota::per_second(FORGERIES_PER_S))),
         }
     }
 }
@@ -105,10 +111,10 @@ impl<'a> Account<'a> {
 
     pub fn admit(&self, from: IpAddr, asked: &Request<impl HttpBody>) -> Result<Admitted, Refused> {
         let token = bearer_token(asked.headers());
-        let is_paused = token.is_some_and(|it| it.contains('.'))
-            && self.forged_at.lock().is_some_and(|it| it.elapsed() < PAUSE_AFTER_FORGERY);
+        let is_paused = self.forged_at.lock().is_some_and(|it| it.elapsed() < PAUSE_AFTER_FORGERY)
+            && token.is_some_and(|it| self.service.is_newly_signed(it));
         let judged = if is_paused { Err(Denied::Unknown) } else { self.service.authenticate(token) };
-        if judged == Err(Denied::Forged) {
+        if judged == Err(Denied::Forged) && self.quotas.forgeries.check().is_err() {
             *self.forged_at.lock() = Some(Instant::now());
         }
         let (caller, mut owner) = (judged.ok(), self.owner.lock());
@@ -188,7 +194,7 @@ impl Admitted {
         let request = request.map(|body| self.request_bytes.count(body, self.body, is_call));
         let mut response = if self.is_paused {
             drop(request);
-            let why = "this connection has just carried a forged token";
+            let why = "this connection has just carried one of very many forged tokens";
             ApiError::rate_limited(why).retry_after(PAUSE_AFTER_FORGERY).into_response()
         } else {
             routes(request).await

@@ -92,6 +92,11 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
+    /// Whether [`authenticate`](Self::authenticate) might have to check a signature for this token.
+    fn is_newly_signed(&self, _bearer_token: &str) -> bool {
+        false
+    }
+
     /// Whether the node knows that it has missed no revocation. It goes by its lease.
     fn are_credentials_confirmed(&self) -> bool {
         true

@@ -63,5 +63,5 @@ mod watch;
 pub use config::FOUNDING_DATA;
 pub use data_dir::DataDir;
 pub use life::run;
-pub use tollgate_admission::{Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, check_name, new_token};
+pub use tollgate_admission::{Audience, Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, check_name, new_token};
 pub use tollgate_archiver::ArchiveLocation;

@@ -178,6 +178,10 @@ impl Service for PublicService {
         self.access.authenticate(bearer_token)
     }
 
+    fn is_newly_signed(&self, bearer_token: &str) -> bool {
+        self.access.keyring().is_newly_signed(bearer_token)
+    }
+
     fn record(self: Arc<Self>, client: ClientId, payment: PaymentId) -> RecordRead {
         Box::pin(find_record(self.archiver.clone(), client, payment))
     }

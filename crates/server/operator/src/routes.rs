@@ -378,6 +378,10 @@ async fn register(node: ThisNode, headers: HeaderMap, signer: JsonParam<Signer>)
     if !credential.scopes.iter().all(|it| matches!(it, Scope::Pay | Scope::Feed)) {
         return Err(ApiError::bad_request("a signer can have only `pay` and `feed`").at_field("scopes"));
     }
+    // Without one, each holder of a token could fill the ledger, and make reservations that block others' transfers.
+    if credential.rate_limit.is_none() {
+        return Err(ApiError::bad_request("a signer needs a rate limit, however high").at_field("rate_limit"));
+    }
     if key.is_weak() {
         return Err(ApiError::bad_request("anybody can sign for this key").at_field("key"));
     }

@@ -190,3 +190,20 @@ fn a_view_that_has_passed_a_revocation_lacks_the_token_even_if_its_name_is_issue
     }
     assert_eq!(agent.view().version, directory.view().version);
 }
+
+#[test]
+fn a_key_is_registered_only_once_whichever_nodes_ask() {
+    let mut model = SimulatedCluster::new(3);
+    let signer = |name, scope| Credential::new(name, [scope, Scope::Sign], "one key");
+    issue(&mut model, signer("first", Scope::Pay)).unwrap();
+    assert_eq!(
+        issue(&mut model, signer("second", Scope::Feed)),
+        Err(CommandError::NameTaken("first".into()))
+    );
+}
+
+#[test]
+fn scopes_keep_their_bytes() {
+    let scopes = [Scope::Admin, Scope::Pay, Scope::Metrics, Scope::Feed, Scope::View, Scope::Sign];
+    assert_eq!(borsh::to_vec(&scopes).unwrap(), [0, 1, 2, 3, 4, 5]);
+}

@@ -2,6 +2,7 @@
 
 mod anonymous;
 mod every_route;
+mod forgeries;
 mod grpc;
 mod held_bodies;
 mod http;
@@ -56,9 +57,15 @@ impl Service for StubService {
             "admin" => Ok(Caller { client: ClientId(2), scopes: Scope::Admin.into() }),
             "monitor" => Ok(Caller { client: ClientId(3), scopes: Scope::Metrics.into() }),
             "shop" => Ok(Caller { client: ClientId(4), scopes: Scope::Pay.into() }),
+            "signed.known" | "signed.new" => Ok(Caller { client: ClientId(5), scopes: Scope::Pay.into() }),
+            "signed.forged" => Err(Denied::Forged),
             "old" => Err(Denied::Expired),
             _ => Err(Denied::Unknown),
         }
+    }
+
+    fn is_newly_signed(&self, token: &str) -> bool {
+        matches!(token, "signed.new" | "signed.forged")
     }
 
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {

@@ -9,11 +9,13 @@ use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
 use tollgate_client::wallet::read_seed;
 use tollgate_client::{Client, Connection, ConnectionError};
 use tollgate_index_rig::{Behaviour, Receiver};
-use tollgate_node::Claims;
+use tollgate_node::{Audience, Claims};
 use tollgate_payment::{Address, ClientRequest, ClientResponse, LedgerId, RetryReason, Verdict};
+use tollgate_proto::v1::{FeedRequest, feed_client::FeedClient};
 
 use super::*;
 use crate::feed::read_to_now;
+use crate::support::with_token;
 
 async fn secure_cluster(nodes: usize) -> TestCluster {
     TestCluster::start_as(Spec { secure: true, ..Spec::new(nodes) }).await
@@ -40,6 +42,13 @@ fn http(cluster: &TestCluster) -> reqwest::Client {
     let ca = reqwest::Certificate::from_pem(&std::fs::read(cluster.local.ca_path()).unwrap()).unwrap();
     let _already_installed = std::sync::Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
     reqwest::Client::builder().no_proxy().tls_certs_only([ca]).build().unwrap()
+}
+
+/// Unlike the calls below, it does not retry. It reads the body, so that the connection is used again.
+async fn first_status(request: reqwest::RequestBuilder) -> u16 {
+    let response = request.send().await.unwrap();
+    let status = response.status().as_u16();
+    response.bytes().await.map(|_| status).unwrap()
 }
 
 async fn at_node(cluster: &TestCluster, route: &str, token: &str) -> String {
@@ -82,7 +91,7 @@ impl Signer {
 
     fn claims(&self, owner: PublicKey) -> Claims {
         Claims {
-            aud: self.ledger,
+            aud: Audience::One(self.ledger),
             exp: now_s() + 3600,
             nbf: None,
             owners: vec![Address(owner).to_string()],
@@ -207,7 +216,7 @@ async fn a_bad_token_or_a_bad_key_is_refused() {
         (signer.token(shop, |it| it.exp = now_s()), "401 credential_expired"),
         (signer.token(shop, |it| it.exp += 3600), invalid),
         (signer.token(shop, |it| it.nbf = Some(it.exp)), invalid),
-        (signer.token(shop, |it| it.aud = LedgerId([7; 16])), invalid),
+        (signer.token(shop, |it| it.aud = Audience::One(LedgerId([7; 16]))), invalid),
         (signer.token(shop, |it| it.owners.clear()), invalid),
         (signer.token(shop, |it| it.owners = vec![shop.to_string(); 17]), invalid),
         (signer.token(shop, |it| it.owners.push("everybody".into())), invalid),
@@ -222,22 +231,18 @@ async fn a_bad_token_or_a_bad_key_is_refused() {
         assert_eq!(answers, [expected; 2], "{token}");
     }
 
-    // Forgeries pause their own connection, and no other.
+    // A proxy's connection carries everybody's tokens, so a forgery must not keep the others out.
     let node = format!("{}/v1/ledger", cluster.endpoints[0].url().trim_end_matches('/'));
     for url in [node, format!("{}/v1/owners/{}/balance", index.api.url, Address(shop))] {
-        let forger = http(&cluster);
-        let status =
-            async |token| Some(forger.get(&url).bearer_auth(token).send().await.ok()?.status().as_u16());
-        let is_paused = async || {
-            (status(&good).await? == 200 && status(&forged).await? == 401 && status(&forged).await? == 429)
-                .then_some(())
-        };
-        eventually("a forger to be paused", is_paused).await;
-        assert_eq!(IndexApi::answer(http(&cluster).get(&url).bearer_auth(&good)).await.unwrap().0, 200);
+        let (proxy, new) = (http(&cluster), signer.token(shop, |it| it.exp -= 100));
+        for (token, expected) in [(&good, 200), (&forged, 401), (&good, 200), (&new, 200)] {
+            assert_eq!(first_status(proxy.get(&url).bearer_auth(token)).await, expected);
+        }
     }
 
     for (arguments, complaint) in [
         (format!("register root --key {} --scope admin", stranger.key), "only `pay` and `feed`"),
+        (format!("register free --key {} --no-rate-limit", stranger.key), "needs a rate limit"),
         (format!("register weak --key {}", "0".repeat(64)), "anybody can sign"),
         (format!("register twin --key {}", signer.key), "in use"),
         (format!("register platform --key {}", stranger.key), "is taken"),
@@ -246,6 +251,36 @@ async fn a_bad_token_or_a_bad_key_is_refused() {
         let said = credential(&cluster, &arguments).unwrap_err();
         assert!(said.contains(complaint), "{arguments}: {said}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_cut_off_tells_a_signed_token_nothing_once_its_key_is_revoked() {
+    let cluster = TestCluster::start_as(Spec { secure: true, proxied: true, ..Spec::new(3) }).await;
+    let (signer, shop) = (Signer::new(&cluster, "platform", "--scope pay,feed").await, new_key());
+    let paid = mint(&cluster, &shop, &[5], b"").await.id();
+    let (seen, record) = (signer.token(shop.public(), |_| ()), format!("payments/{paid}/record"));
+    eventually("the record", async || (at_node(&cluster, &record, &seen).await == "200").then_some(())).await;
+    let door = cluster.endpoints[2].clone().with_token(&seen).unwrap();
+    let mut feed = FeedClient::new(cluster.grpc(2).connect_lazy());
+    let wanted = FeedRequest { token_owners: true, ..FeedRequest::default() };
+    let mut batches = feed.read(with_token(&seen, wanted)).await.unwrap().into_inner();
+
+    let hosts = Vec::from_iter(cluster.local.nodes().iter().map(|it| it.peer_listen.ip()));
+    for &other in &hosts[..2] {
+        cluster.network.cut(other, hosts[2]);
+        cluster.network.cut(hosts[2], other);
+    }
+    eventually("the revocation", async || cluster.admin(0).revoke("platform").await.ok()).await;
+    for token in [&seen, &signer.token(shop.public(), |it| it.exp -= 100)] {
+        for route in ["ledger", &record, &format!("payments/{paid}")] {
+            assert_eq!(first_status(to_node(&cluster, Method::GET, route, token)).await, 503, "{route}");
+        }
+    }
+    let late = cluster.sign(&Draft::mint(0, vec![to(&shop, 1)]));
+    let answer = Client::new([door]).unwrap().ask_once(ClientRequest::Submit(late.bytes().clone())).await;
+    assert!(matches!(answer, Ok(ClientResponse::Submit(Verdict::Retry(_)))), "{answer:?}");
+    let to_its_end = async { while batches.message().await.is_ok_and(|it| it.is_some()) {} };
+    tokio::time::timeout(std::time::Duration::from_secs(30), to_its_end).await.expect("the feed ends");
 }
 
 #[tokio::test(flavor = "multi_thread")]

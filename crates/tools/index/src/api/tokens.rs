@@ -95,6 +95,10 @@ impl Service for Tokens {
         Ok(Caller { client: ClientId(client), scopes: Scope::Feed.into() })
     }
 
+    fn is_newly_signed(&self, token: &str) -> bool {
+        self.verifier.is_new(token)
+    }
+
     fn ask(&self, _: Caller, _: Vec<(Tag, ClientRequest<Bytes>)>, _: Replier) {
         unreachable!("the index has no route for payments")
     }
