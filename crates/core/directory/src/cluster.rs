@@ -297,6 +297,11 @@ impl ShardHost<'_> {
 }
 
 impl GroupInfo<'_> {
+    /// Whether its voters are exactly these nodes.
+    pub fn is_at(&self, goal: &[NodeId]) -> bool {
+        self.voters().count() == goal.len() && self.voters().all(|node| goal.contains(&node))
+    }
+
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.route.membership.voters().map(|replica| replica.node)
     }

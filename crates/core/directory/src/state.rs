@@ -9,7 +9,6 @@ use tollgate_topology::NodeId;
 
 use crate::{
     CommandError, Genesis, View,
-    directory::encode,
     message::RequestId,
     view::{Fact, FactKey},
 };
@@ -127,6 +126,10 @@ impl DirectoryState {
         let View { credentials, revoked, .. } = genesis.view();
         View { version: 0, credentials, revoked, ..self.view.clone() }
     }
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
 fn encoded_bytes(value: &impl BorshSerialize) -> usize {

@@ -11,7 +11,7 @@ use tollgate_payment::PublicKey;
 use tollgate_proto::v1::{Access, access::Level};
 use tollgate_topology::{ClientId, Scope, Scopes};
 
-use crate::{ApiError, Service, http::read_body};
+use crate::{ApiError, Service, body::read_body};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Caller {

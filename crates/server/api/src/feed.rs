@@ -11,7 +11,7 @@ use tollgate_proto::v1::{self, feed_server::Feed};
 use tollgate_topology::{ClientId, FeedShare, Scope};
 use tonic::{Request, Response, Status};
 
-use crate::{Limits, Service, auth::bearer_token, grpc::meter, quota::Quota};
+use crate::{Limits, Service, auth::bearer_token, meter::Meter, quota::Quota};
 
 /// A keepalive is sent after this much silence, so that a reader can tell an idle ledger from a node that hangs.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ impl Feed for FeedService {
         let token = bearer_token(request.metadata().as_ref()).map(String::from);
         let caller = self.service.confirm_reader(token.as_deref(), Scope::Feed).await?;
         let places = request.get_ref().cursor.as_ref().map_or(0, |cursor| cursor.places.len());
-        meter(&request).charge(places * BYTES_PER_PLACE)?;
+        Meter::of(&request).charge(places * BYTES_PER_PLACE)?;
         let (wants_token_owners, visible) =
             (request.get_ref().token_owners, self.service.visible_owners(token.as_deref())?);
         let max_version = request.get_ref().max_version.max(1);

@@ -153,10 +153,6 @@ fn token<T>(request: &Request<T>) -> Option<&str> {
     bearer_token(request.metadata().as_ref())
 }
 
-pub(crate) fn meter<T>(request: &Request<T>) -> Meter {
-    request.extensions().get().cloned().expect("the server adds it to every request")
-}
-
 impl Grpc {
     /// Judges the token again, since its holder may have held the message back until it had expired or been revoked.
     fn payer<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
@@ -294,7 +290,7 @@ impl Tollgate for Grpc {
             stopping: self.stopping.clone(),
             caller,
             token: token(&request).map(String::from),
-            meter: meter(&request),
+            meter: Meter::of(&request),
             buffers: self.stream_buffers.no_bytes_for(caller.client, memory),
             look_ups: self.look_ups.for_stream(caller.client),
             requests: request.into_inner(),

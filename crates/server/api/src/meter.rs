@@ -36,6 +36,10 @@ struct Counted {
 }
 
 impl Meter {
+    pub fn of<T>(request: &tonic::Request<T>) -> Self {
+        request.extensions().get().cloned().expect("the server adds it to every request")
+    }
+
     pub fn new(share: Share<ClientId>) -> Self {
         Self(Some(Arc::new(Mutex::new(Counted { share, prepaid: 0 }))))
     }

@@ -20,7 +20,7 @@ use tonic::{Status, Streaming};
 use crate::look_up_room::OpenLookUps;
 use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::quota::{Quota, Share, keep_with};
-use crate::server::when_woken;
+use crate::rare::when_woken;
 use crate::{Caller, Limits, Replier, Service};
 
 const CREDENTIAL_CHECK_PERIOD: Duration = Duration::from_millis(500);

@@ -162,7 +162,7 @@ impl<'a> PlanningRound<'a> {
         let cluster = self.cluster;
         let with_goal = |group: &'a GroupInfo| Some((group, goals.get(&group.route.group)?));
         let mut misplaced: Vec<_> =
-            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !is_at(g, goal)).collect();
+            cluster.groups.iter().filter_map(with_goal).filter(|(g, goal)| !g.is_at(goal)).collect();
         misplaced.sort_by_cached_key(|(group, goal)| {
             let all_wanted = group.voters().all(|node| cluster.hosts[node].wanted);
             let copies = group.voters().filter(|&node| !cluster.hosts[node].lost).count();
@@ -278,7 +278,7 @@ impl<'a> PlanningRound<'a> {
                 leader_load.add(node, group);
                 filling[node] |= hosts[node].is_up() && group.route.membership.on(node).is_none();
             }
-            at_goal.extend((group.weight > 0 && is_at(group, goal)).then_some(group));
+            at_goal.extend((group.weight > 0 && group.is_at(goal)).then_some(group));
         }
 
         let margin = cluster.mean_load() * MARGIN_PERCENT / 100;
@@ -321,8 +321,4 @@ impl<'a> PlanningRound<'a> {
             group.leader
         }
     }
-}
-
-pub(super) fn is_at(group: &GroupInfo, goal: &[NodeId]) -> bool {
-    group.voters().count() == goal.len() && group.voters().all(|node| goal.contains(&node))
 }

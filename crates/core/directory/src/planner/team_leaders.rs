@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tollgate_topology::{GroupId, NodeId, Now};
 
-use super::{Goals, round::is_at, teams::Team};
+use super::{Goals, teams::Team};
 use crate::cluster::{ClusterModel, GroupInfo};
 
 /// A node that was chosen for its zone's sake is not chosen again for this long. It may look well as a follower, and be too slow to lead.
@@ -63,7 +63,7 @@ impl TeamLeaders {
             };
             let Some(seat) = team_of[goal[0]].map(|team| &mut seats[team]) else { continue };
             seat.groups.push(id);
-            seat.held.extend((is_at(group, goal) && !is_moving).then_some(group));
+            seat.held.extend((group.is_at(goal) && !is_moving).then_some(group));
         }
         seats.retain(|seat| !seat.groups.is_empty());
         for seat in &mut seats {

@@ -3,15 +3,15 @@
 use std::{collections::HashMap, fmt::Display, str::FromStr};
 
 use axum::RequestExt;
-use axum::body::{Body as RawBody, HttpBody};
+use axum::body::Body as RawBody;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::{Version, request::Parts};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tollgate_payment::{Amount, Asset, CoinId, PublicKey};
-use tollgate_proto::MAX_BATCH_BYTES;
 
-use crate::meter::{Meter, SENDING_TOO_MUCH, is_over_quota};
+use crate::body::read_body;
+use crate::meter::Meter;
 use crate::{ApiError, Caller, anonymous::AllowanceSpent, auth::Payer, linger::MOST_DISCARDED_BYTES};
 
 /// The `{id}` of a route.
@@ -94,25 +94,6 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
         let Payer(caller) = Payer::from_request_parts(&mut parts, &()).await?;
         Ok(Self(caller, parse(&json)?))
     }
-}
-
-pub(crate) async fn read_body(body: &mut RawBody) -> Result<Vec<u8>, ApiError> {
-    let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
-    let size = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
-    if size > MAX_BATCH_BYTES {
-        return Err(too_large());
-    }
-    // Each piece is copied at once, since even one byte keeps alive the whole buffer into which it was read.
-    let (mut body, mut json) = (Limited::new(body, size), Vec::new());
-    while let Some(frame) = body.frame().await {
-        match frame {
-            Ok(frame) => json.extend_from_slice(frame.data_ref().map_or(&[], |data| data)),
-            Err(error) if error.is::<LengthLimitError>() => return Err(too_large()),
-            Err(error) if is_over_quota(&*error) => return Err(ApiError::rate_limited(SENDING_TOO_MUCH)),
-            Err(error) => return Err(ApiError::bad_request(error)),
-        }
-    }
-    Ok(json)
 }
 
 /// Reads and discards the body. Responding before it has ended would reset the HTTP/2 stream, and curl then

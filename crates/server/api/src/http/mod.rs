@@ -18,7 +18,6 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::extract::read_body;
 use self::extract::{JsonBody, PathId, StatedCoin, WaitMs};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
