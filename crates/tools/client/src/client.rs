@@ -137,6 +137,11 @@ impl Client {
         Self { timeouts: Timeouts { deadline, ..self.timeouts }, ..self.clone() }
     }
 
+    /// The same client, with another [patience](Timeouts::patience) for its unary calls.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { timeouts: Timeouts { patience, ..self.timeouts }, ..self.clone() }
+    }
+
     /// The same client, but [`Client::expiry`] lies this far ahead, instead of five minutes.
     pub fn with_lifetime(&self, lifetime: Duration) -> Self {
         Self { lifetime, ..self.clone() }

@@ -65,3 +65,21 @@ async fn probes_and_metrics_tell_what_has_failed() {
     await_metric(&metrics, "ready", |it| it == 0.0).await;
     await_text(api, "/livez", "alive").await;
 }
+
+/// A process that is not ready gets no requests, so its probes alone must make it leave the node.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_is_ready_while_one_node_hangs() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]);
+    for node in 0..3 {
+        await_text(&index.api, "/readyz", "ready\n").await;
+        cluster.local.node_mut(node).pause();
+        // An election may fail a look. The connection's own pings would take eight.
+        let mut failed = 0;
+        while text(&index.api, "/readyz").await.as_deref() != Some("ready\n") {
+            failed += 1;
+            assert!(failed < 5, "the index keeps asking node {node}");
+        }
+        cluster.local.node_mut(node).resume();
+    }
+}

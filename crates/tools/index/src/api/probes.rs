@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::ConstCounter, family::Family, info::Info};
 use prometheus_client::{encoding::text, registry::Registry};
@@ -23,6 +23,8 @@ use crate::{POLL_EVERY, now_us};
 /// However many ask, the cluster and the databases are asked no more often than this.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// A client's usual patience outlasts a look, so it would never leave a node that hangs.
+const NEXT_NODE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Probes {
     api: Arc<Api>,
@@ -39,8 +41,10 @@ struct Reading {
 
 impl Reading {
     async fn of(api: &Api) -> Self {
-        // Every request depends on this question, whoever it is about.
-        let cluster = timeout(ANSWER_WITHIN, api.client.lasting_access(None, PublicKey([0; 32])));
+        // Every request depends on this question, whoever it is about. The patient client is for a cluster that is only slow.
+        let clients = [&api.client, &api.client.with_patience(NEXT_NODE_AFTER)];
+        let asks = clients.map(|it| Box::pin(it.lasting_access(None, PublicKey([0; 32]))));
+        let cluster = timeout(ANSWER_WITHIN, select_ok(asks));
         let lags = api.progress.iter().map(|progress| async {
             let (_, until_us) = timeout(ANSWER_WITHIN, progress.next()).await.ok()?.ok()?;
             Some(now_us().saturating_sub(until_us))
