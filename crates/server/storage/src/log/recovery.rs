@@ -117,13 +117,15 @@ impl FoundFiles {
 
     fn locate_entries(&self, index: &mut Index, last: OutlineHead) -> Result<()> {
         let groups = HashMap::<_, _, hashbrown::DefaultHashBuilder>::from_iter(index.runs());
+        let mut data = Vec::new();
         for (&number, (file, stamps)) in &self.0 {
             // What follows the last write is about to be overwritten.
             let end = match number == last.file {
                 true => last.stamp.offsets().end,
                 false => file.file.metadata().at(&file.path)?.len() as usize,
             };
-            let (data, mut offset) = (file.read(0..end)?, 0);
+            file.read_into(0..end, &mut data)?;
+            let mut offset = 0;
             while let Some((run, at)) = data.get(offset..).and_then(record::name) {
                 let is_needed = |&group: &_| index.find(group, at).is_some_and(|(it, _)| it.id == run);
                 let needed = groups.get(&run).copied().filter(is_needed);

@@ -63,9 +63,9 @@ impl Stamp {
 pub struct Stamps(Vec<(Range<usize>, Option<Stamp>)>);
 
 impl Stamps {
-    fn of(file: &[u8]) -> Self {
+    /// Takes the end of each sector.
+    fn of(stamps: &[[u8; SECTOR_BYTES - DATA_BYTES]]) -> Self {
         let (mut runs, mut sector) = (Vec::new(), 0);
-        let stamps = Vec::from_iter(file.as_chunks::<SECTOR_BYTES>().0.iter().map(|it| &it[DATA_BYTES..]));
         for run in stamps.chunk_by(PartialEq::eq) {
             let sectors = sector..sector + run.len();
             sector = sectors.end;
@@ -73,7 +73,7 @@ impl Stamps {
                 it.first as usize * BLOCK_SECTORS <= sectors.start
                     && sectors.end <= it.end as usize * BLOCK_SECTORS
             };
-            runs.push((sectors.clone(), Stamp::decode(run[0]).filter(is_in_place)));
+            runs.push((sectors.clone(), Stamp::decode(&run[0]).filter(is_in_place)));
         }
         Self(runs)
     }
@@ -119,26 +119,55 @@ impl LogFile {
     }
 
     pub fn read_stamps(&self) -> Result<Stamps> {
-        Ok(Stamps::of(&std::fs::read(&self.path).at(&self.path)?))
+        let mut stamps = Vec::new();
+        self.read_sectors(0..usize::MAX, |step| {
+            let sectors = step.as_chunks::<SECTOR_BYTES>().0;
+            stamps.extend(sectors.iter().map(|it| *it.last_chunk().expect("a sector ends in its stamp")));
+        })?;
+        Ok(Stamps::of(&stamps))
     }
 
     /// Reads the data at `offsets`, or as much of it as the file has.
     pub fn read(&self, offsets: Range<usize>) -> Result<Vec<u8>> {
-        let first = offsets.start / DATA_BYTES;
-        let mut bytes = vec![0; (offsets.end.div_ceil(DATA_BYTES) - first) * SECTOR_BYTES];
-        let mut filled = 0;
-        while filled < bytes.len() {
-            match self.file.read_at(&mut bytes[filled..], (first * SECTOR_BYTES + filled) as u64) {
-                Ok(0) => break,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                read => filled += read.at(&self.path)?,
+        let mut data = Vec::new();
+        self.read_into(offsets, &mut data)?;
+        Ok(data)
+    }
+
+    /// The same in place of what `data` holds.
+    pub fn read_into(&self, offsets: Range<usize>, data: &mut Vec<u8>) -> Result<()> {
+        let sectors = offsets.start / DATA_BYTES..offsets.end.div_ceil(DATA_BYTES);
+        data.clear();
+        data.reserve(sectors.len() * DATA_BYTES);
+        self.read_sectors(sectors.clone(), |step| {
+            step.chunks(SECTOR_BYTES).for_each(|it| data.extend(&it[..it.len().min(DATA_BYTES)]))
+        })?;
+        data.truncate(offsets.end - sectors.start * DATA_BYTES);
+        data.drain(..data.len().min(offsets.start - sectors.start * DATA_BYTES));
+        Ok(())
+    }
+
+    /// Passes on these sectors in steps, as far as the file has them. Only the last step can end inside one. A buffer for a whole
+    /// file would be fresh memory, which costs more than the reading.
+    fn read_sectors(&self, sectors: Range<usize>, mut take: impl FnMut(&[u8])) -> Result<()> {
+        const STEP_SECTORS: usize = (2 << 20) / SECTOR_BYTES;
+        let mut buffer = vec![0; sectors.len().min(STEP_SECTORS) * SECTOR_BYTES];
+        for first in sectors.clone().step_by(STEP_SECTORS) {
+            let step = &mut buffer[..(sectors.end - first).min(STEP_SECTORS) * SECTOR_BYTES];
+            let mut filled = 0;
+            while filled < step.len() {
+                match self.file.read_at(&mut step[filled..], (first * SECTOR_BYTES + filled) as u64) {
+                    Ok(0) => break,
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    read => filled += read.at(&self.path)?,
+                }
+            }
+            take(&step[..filled]);
+            if filled < step.len() {
+                break;
             }
         }
-        let mut data = Vec::with_capacity(filled);
-        bytes[..filled].chunks(SECTOR_BYTES).for_each(|it| data.extend(&it[..it.len().min(DATA_BYTES)]));
-        data.truncate(offsets.end - first * DATA_BYTES);
-        data.drain(..data.len().min(offsets.start - first * DATA_BYTES));
-        Ok(data)
+        Ok(())
     }
 
     /// Writes `parts`, one after another, over the stamp's blocks. Only those before `stamped` have synced stamps.
