@@ -40,6 +40,14 @@ Under load, five starts of each were ready after 2.4 to 14.1 s (median 6.3) and 
 
 By estimate, a checkpoint after half as much log would save a third of what remains. But every node would then write its state twice as often all the time, and CPU is what the cluster lacks.
 
+### Opening the log
+
+On 63 machines, a node with 17 million coins later took 5.5 s to open its disk, and 18 s to load its replicas. We profiled such a start on two cores, just after an import, with 1.2 GB of log in memory. It took 8 s of CPU.
+
+Opening read every file of the log twice, into three fresh buffers of its whole size. It now reads in steps of 2 MB, and reuses one buffer. In three turns on a busy machine, it took 2.7, 2.6 and 2.7 s, against 4.8, 4.2 and 7.6.
+
+We left the rest. The coin table's growth took a sixth of the CPU, which only the replay of an import has. The checksums of sealed files took 7%. We think that most are for blocks of history, since the start made 359,000 reads.
+
 ## The dip was not the catching up
 
 **We had guessed that catching up took the survivors' lanes. They were in fact idler during the dip than before it.** The median survivor's signature thread fell from 0.19 of a core to 0.03, and its whole machine from

@@ -3,7 +3,7 @@
 Subject: Overload and slow machines
 
 - **Decision:** A node adds a price for the time that its host withholds, and a follower for a starved leader. Clients leave a far slower node at once. A node that is catching up comes after a busy leader, and clients keep a link in its place.
-- **Status:** In use. The first two rules were timed together and apart, on one busy machine. **The rules for a starved leader and for catching up have shown no gain there.**
+- **Status:** In use. On one machine, clients leave a starved node sooner. **On 63 machines that gained nothing in p99,** in one turn. The rule for a starved leader has shown no gain anywhere.
 - **Key figure:** In its first second, a starved follower took 15 to 26% of its earlier payments, where it had taken 65 to 116%. In the next two it took 9% at most, against 41 to 96%.
 - **What lost:** Refusing clients above a threshold, a lower priority for signatures, and refusing them while catching up. All lost on paper.
 
@@ -68,6 +68,21 @@ From 380,000 with a zone down, every variant was overloaded.
 A test with stub nodes shows a routing client go to the leaders and come back. **We could not reproduce the 8 s.** Nine local nodes at 10,000 a second caught up on 15 s in about one, even at a quarter of their speed.
 The slowest payment took 1.2 s before and 1.7 s after, in one run each, and the returning nodes took 111 and 523 payments in their first half second. At 30,000 a second the machine was overloaded before any fault.
 Leaders alone cannot carry the peak either, so some backlog will remain.
+
+## On 63 machines
+
+Each cell is one run at 250,000 a second. The first two rows took turns on the same hosts.
+
+| | 3420fd27 | 7d18512b |
+| --- | --- | --- |
+| `gateways`, a zone killed: p50 / p99 in ms | 98 / 264 | **101 / 322** |
+| the median of its seconds' p99, from the third second on | 207 | 221 |
+| `retail`, a zone frozen for 20 s and then another killed: the slowest payment | 8.1 s, at bb62e925 on other hosts | 4.4 s |
+
+**We had guessed that starved followers keep their clients, and over 30 s they did not.** With the old rules, the four followers that lost 0.74 to 0.96 of a core spent 0.02 to 0.04 on signatures, against 0.4 on sound ones.
+So the new rules can gain only in the first seconds of a starvation. Sound followers were full in both runs, at 1.5 busy cores, and one turn cannot tell whether the higher p99 is noise or their price.
+
+The last row does not compare: the kill came 2 s after the thaw in the later run, and 0.2 s in the earlier.
 
 ## The options that lost
 
