@@ -52,7 +52,9 @@ pub async fn keep_reviewing(mesh: Arc<Mesh>, meters: Arc<Meters>) {
         let bytes_per_s = (mesh.stats().bytes_sent - before) as f64 / began.elapsed().as_secs_f64();
         let idle = idle_s().zip(idle_before).map(|(now, then)| (now - then) / began.elapsed().as_secs_f64());
         let slowness = Duration::from_micros(meters.present_slowness_us.load(Relaxed).into());
-        let is_in_haste = haste.review(bytes_per_s, slowness, idle.map_or(0.0, |it| 1.0 - it / processors));
+        let busy_share = idle.map_or(0.0, |it| 1.0 - it / processors);
+        let is_in_haste = haste.review(bytes_per_s, slowness, busy_share);
+        tracing::debug!(bytes_per_s, ?slowness, busy_share, is_in_haste, "reviewed haste");
         meters.is_in_haste.store(is_in_haste, Relaxed);
         mesh.set_haste(is_in_haste);
     }
