@@ -28,7 +28,11 @@ struct Scene {
 
 impl Scene {
     async fn start(witnesses: usize) -> Self {
-        let cluster = TestCluster::start_as(Spec { witnesses, ..spec(&[]) }).await;
+        Self::start_as(Spec { witnesses, ..spec(&[]) }).await
+    }
+
+    async fn start_as(spec: Spec) -> Self {
+        let cluster = TestCluster::start_as(spec).await;
         cluster.wait_until_stores_are_known().await;
         cluster.wait_for_new_rosters().await;
         let shards = cluster.shards().await;
@@ -113,9 +117,10 @@ async fn after_a_power_cut_beside_a_silent_store_payments_go_on_once_it_is_back(
     scene.goes_on().await;
 }
 
+/// With tokens, each request of the command first waits for a shard to confirm its token.
 #[tokio::test]
 async fn after_a_power_cut_beside_a_silent_store_payments_go_on_once_it_is_given_up() {
-    let mut scene = Scene::start(3).await;
+    let mut scene = Scene::start_as(Spec { secure: true, ..spec(&[]) }).await;
     scene.cluster.wait_until_marks_are_copied().await;
     scene.cluster.local.cut_power();
     let lost = scene.waits_for_store(1).await;
