@@ -74,6 +74,28 @@ revocation under requests beside a paused or cut-off node, and a cluster of deab
 | Three nodes at once registered one key under three names, with different scopes. | The directory judges that. |
 | An `aud` that is a list was refused, though RFC 7519 allows it. A `sub` that is an object passed for a forgery. | Both are taken. The library checks only the signature. |
 
+## The second reading
+
+Those four fixes (3e39a97d) and the index's readiness (6ccb8eb0) were read again, and tried on three real nodes. No way was found for a token to get more than it should. Two things were short:
+
+| what | now |
+| --- | --- |
+| The test that one forgery pauses a connection rightly went with that rule, but its successor was less strict. It floods a stub, so no test needed `is_newly_signed` in the node or the index, and its default checks every forgery. | A test floods a real node and a real index. During a pause, a remembered token and another connection must be served. |
+| The directory refused a key that is in use, but left a revoked one to the asking node's view. This was found by reading: 83 tries at nodes that had been paused through the key's life were all refused. The key would have stayed banned. | Only the directory judges both. |
+
+In four floods of 9,600 forgeries on one connection, 1,975 to 3,954 were checked, in 1.7 to 3.3 s, and all 200 remembered tokens in each were served.
+With each node paused in turn, the index passed all 36 probes, the slowest in 1.1 s.
+
+Thirteen threads then paid and read with old and new tokens, at the nodes and at the index. In each run nine keys were revoked while a node was paused, killed or restarted, or the index was paused. Once, two nodes were killed and the third paused just afterwards.
+
+| code | requests | sent after `revoke` had returned | of those, served | payments accepted, and found later |
+| --- | --- | --- | --- | --- |
+| with the four fixes | 39,403 | 21,672 | 0 | 2,133 |
+| with these two as well | 56,253 | 26,188 | 0 | 4,987 |
+
+Both audits balanced. `revoke` took 5.0 to 9.8 s. In the second run, a new key was `credential_unknown` for up to 0.96 s, and no key was called revoked too early.
+An earlier run was given up, since its script killed all of `up`'s own nodes, which ends the witnesses.
+
 ## Wrong guesses
 
 - A key that begins with four zero bytes seemed to become client 0, the cluster's own, which its revocation would then shut out. `client_of` never gives 0.
@@ -85,5 +107,5 @@ revocation under requests beside a paused or cut-off node, and a cluster of deab
 - A key's owners are not kept apart. One can use up the key's 256 requests at an index, its 512 connections, or its rate limit. More keys are the only remedy.
 - Behind a proxy, a flood of over 1,000 forgeries a second keeps out new signed tokens. The proxy must limit that.
 - With far more than 32,768 tokens in use at a process, most requests count as new, so a key gets about 2,000 a second there.
-- No scenario of faults under load uses signed tokens.
+- No scenario of `tollgate-chaos` uses signed tokens. The runs above were of a script that is not kept.
 - The SDKs have no call that signs, and a client keeps the token with which it was made.

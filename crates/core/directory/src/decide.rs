@@ -2,12 +2,12 @@
 
 use std::cell::LazyCell;
 
+use tollgate_payment::PublicKey;
 use tollgate_probe::reached;
 use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
-    CommandError, Credential, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View,
-    client_of,
+    CommandError, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View, client_of,
     cluster::{ClusterModel, ShardHost},
     giving_up::groups_at_stake,
     monitor::ClusterMonitor,
@@ -89,13 +89,11 @@ pub(crate) fn command(
             if view.credential(&credential.name).is_some() {
                 return Err(CommandError::NameTaken(credential.name.clone()));
             }
-            // Its giver chooses a signer's key, and two nodes may each have found it unused.
-            let is_twin =
-                |it: &&Credential| client_of(&it.token_sha256) == client_of(&credential.token_sha256);
+            // Its giver chooses a signer's key, which is its second name, and the node that asks may be out of date.
             if credential.scopes.contains(&Scope::Sign)
-                && let Some(twin) = view.credentials.iter().find(is_twin)
+                && view.is_client_taken(client_of(&credential.token_sha256))
             {
-                return Err(CommandError::NameTaken(twin.name.clone()));
+                return Err(CommandError::NameTaken(PublicKey(credential.token_sha256).to_string()));
             }
             // An admin's credential is small, and it must always be possible to replace one that has leaked.
             let bytes = borsh::object_length(&(&view.credentials, &view.revoked, credential))

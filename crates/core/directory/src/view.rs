@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::ArchivedCounts;
-use tollgate_topology::{ClusterFormat, GroupId, NodeId, RangeMap, Route};
+use tollgate_topology::{ClientId, ClusterFormat, GroupId, NodeId, RangeMap, Route};
 
 use crate::{
     Credential, Freezes, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses,
+    client_of,
 };
 
 /// How many nodes a replica without a leader may ask for a newer membership. This is more than the other members of any group,
@@ -138,6 +139,15 @@ impl View {
 
     pub fn valid_credentials(&self) -> impl Iterator<Item = &Credential> {
         self.credentials.iter().filter(|credential| !self.revoked.contains(&credential.token_sha256))
+    }
+
+    /// Whether a credential has or had that ID.
+    pub fn is_client_taken(&self, client: ClientId) -> bool {
+        self.credentials
+            .iter()
+            .map(|it| &it.token_sha256)
+            .chain(&self.revoked)
+            .any(|it| client_of(it) == client)
     }
 
     /// Whether an operator has forbidden the format to be raised.

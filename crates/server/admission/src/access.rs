@@ -33,15 +33,10 @@ pub fn new_token() -> String {
 pub fn new_dated_token(view: &View) -> String {
     loop {
         let token = format!("{}_{}", new_token(), unix_s());
-        if !is_client_taken(view, client_of(&Credential::hash(&token))) {
+        if !view.is_client_taken(client_of(&Credential::hash(&token))) {
             return token;
         }
     }
-}
-
-/// Whether a credential of this view has or had that ID.
-pub fn is_client_taken(view: &View, client: ClientId) -> bool {
-    view.credentials.iter().map(|it| &it.token_sha256).chain(&view.revoked).any(|it| client_of(it) == client)
 }
 
 /// Why a node refuses a token that is not on its keyring. `is_confirmed` says whether that keyring is known to be recent.

@@ -19,8 +19,7 @@ mod stream;
 mod suspicion;
 
 pub use access::{
-    ANYONE, Keyring, check_name, client_of, is_client_taken, new_dated_token, new_token, refusal_of_unknown,
-    unix_s,
+    ANYONE, Keyring, check_name, client_of, new_dated_token, new_token, refusal_of_unknown, unix_s,
 };
 pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};

@@ -14,7 +14,7 @@ use tollgate_admin_api::{
     Issuers, LostNodes, NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Signer, Statement,
     WitnessList,
 };
-use tollgate_admission::{SIGNERS_FORMAT, check_name, client_of, is_client_taken, new_dated_token};
+use tollgate_admission::{SIGNERS_FORMAT, check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
@@ -385,15 +385,9 @@ async fn register(node: ThisNode, headers: HeaderMap, signer: JsonParam<Signer>)
     if key.is_weak() {
         return Err(ApiError::bad_request("anybody can sign for this key").at_field("key"));
     }
-    let (view, conflict) =
-        (node.view.borrow().clone(), |why| ApiError::new(StatusCode::CONFLICT, "refused", why));
-    if !view.format.uses(SIGNERS_FORMAT) {
-        return Err(conflict("signers need format 27: finish the upgrade first"));
-    }
-    if is_client_taken(&view, client_of(&key.0)) {
-        return Err(conflict(
-            "this key, or a credential that begins like it, is or was in use: make another",
-        ));
+    if !node.view.borrow().format.uses(SIGNERS_FORMAT) {
+        let why = "signers need format 27: finish the upgrade first";
+        return Err(ApiError::new(StatusCode::CONFLICT, "refused", why));
     }
     credential.scopes.insert(Scope::Sign);
     add_credential(&node, &headers, credential).await.map(|()| StatusCode::NO_CONTENT)
@@ -423,6 +417,10 @@ async fn add_credential(node: &ThisNode, headers: &HeaderMap, credential: Creden
         |view: &View| view.credential(&name).is_some_and(|it| view.revoked.contains(&it.token_sha256));
     match give(node, headers, DirectoryCommand::Issue(credential)).await {
         Ok(_) => Ok(()),
+        Err(CommandError::NameTaken(key)) if key != name => {
+            let why = "this key, or a credential that begins like it, is or was in use: make another";
+            Err(ApiError::new(StatusCode::CONFLICT, "refused", why))
+        }
         Err(taken @ CommandError::NameTaken(_)) if is_revoked(&node.view.borrow()) => {
             let message = format!(
                 "{taken} until `tollgate credential revoke {name}` has succeeded. Repeat that, or choose another name"

@@ -196,10 +196,12 @@ fn a_key_is_registered_only_once_whichever_nodes_ask() {
     let mut model = SimulatedCluster::new(3);
     let signer = |name, scope| Credential::new(name, [scope, Scope::Sign], "one key");
     issue(&mut model, signer("first", Scope::Pay)).unwrap();
-    assert_eq!(
-        issue(&mut model, signer("second", Scope::Feed)),
-        Err(CommandError::NameTaken("first".into()))
-    );
+    let second = signer("second", Scope::Feed);
+    let taken = Err(CommandError::NameTaken(PublicKey(second.token_sha256).to_string()));
+    assert_eq!(issue(&mut model, second.clone()), taken);
+    // The node that asks may have slept through the key's whole life.
+    model.command(DirectoryCommand::Revoke("first".into())).unwrap();
+    assert_eq!(issue(&mut model, second), taken);
 }
 
 #[test]

@@ -254,6 +254,42 @@ async fn a_bad_token_or_a_bad_key_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_forgeries_pauses_new_tokens_on_its_connections_at_a_node_and_at_the_index() {
+    let cluster = secure_cluster(1).await;
+    let (index, shop) = (index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]), new_key().public());
+    let signer = Signer::new(&cluster, "platform", "--scope pay,feed").await;
+    let new = || signer.token(shop, |it| it.owners.push(new_key().public().to_string()));
+    let good = new();
+    let forged = format!("{}.{}", new().rsplit_once('.').unwrap().0, good.rsplit_once('.').unwrap().1);
+    assert_eq!(at_index(&cluster, &index, shop, &good).await, "200");
+    let node = format!("{}/v1/ledger", cluster.endpoints[0].url().trim_end_matches('/'));
+    for url in [node, format!("{}/v1/owners/{}/balance", index.api.url, Address(shop))] {
+        let status =
+            async |http: &reqwest::Client, token: &str| first_status(http.get(&url).bearer_auth(token)).await;
+        let flood = async || {
+            let (forger, other) = (http(&cluster), http(&cluster));
+            assert_eq!(status(&forger, &good).await, 200);
+            loop {
+                match status(&forger, &forged).await {
+                    401 => continue,
+                    refusal => assert_eq!(refusal, 429),
+                }
+                assert_eq!([status(&forger, &good).await, status(&other, &new()).await], [200; 2]);
+                // If so, the pause has lasted through those two.
+                if status(&forger, &new()).await == 429 {
+                    return forger;
+                }
+            }
+        };
+        // On a busy machine, one connection may be too slow for a flood.
+        let floods = futures::future::select_all((0..16).map(|_| Box::pin(flood())));
+        let paused = tokio::time::timeout(std::time::Duration::from_secs(60), floods).await;
+        let (forger, ..) = paused.expect("a forger is paused");
+        eventually("the pause to end", async || (status(&forger, &new()).await == 200).then_some(())).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_cut_off_tells_a_signed_token_nothing_once_its_key_is_revoked() {
     let cluster = TestCluster::start_as(Spec { secure: true, proxied: true, ..Spec::new(3) }).await;
     let (signer, shop) = (Signer::new(&cluster, "platform", "--scope pay,feed").await, new_key());
