@@ -29,12 +29,7 @@ impl World {
         // A voter could seal if a quorum's marks are in its log, or are below one that is.
         let members = self.raft_checker.groups[&group].membership.voters().map(|it| it.node);
         let could_seal = members.filter_map(|node| self.server_of(node)).any(|server| {
-            let drive = self.servers[server].drive.borrow();
-            let is_split_off = !self.genesis.rosters().contains_key(&group);
-            let contains = |it: &Mark| {
-                drive.holds(group, it.position.index, it.hash)
-                    || (is_split_off && drive.holds_in_source_of(group, it.position.index, it.hash))
-            };
+            let contains = |it: &Mark| self.has_marked_entry(server, group, it);
             let is_below =
                 |it: &Mark| marks().any(|own| contains(own) && (own.rank > it.rank || own.count > it.count));
             marks().any(contains) && is_quorum(&|it| contains(it) || is_below(it))
@@ -47,6 +42,15 @@ impl World {
             _ if marks().any(|it| self.raft_checker.was_lost_in_turn(group, it.position)) => Some(LOST_ENTRY),
             _ => self.raft_checker.has_overstepped(group).then_some(LOST_ENTRY),
         }
+    }
+
+    /// A new shard's log begins in its source's. After the split, the two may log equal entries, so that their hashes agree.
+    pub fn has_marked_entry(&self, server: usize, group: GroupId, mark: &Mark) -> bool {
+        let (drive, index) = (self.servers[server].drive.borrow(), mark.position.index);
+        let may_be_inherited = !self.genesis.rosters().contains_key(&group)
+            && index <= self.raft_checker.groups[&group].first_applied;
+        drive.holds(group, index, mark.hash)
+            || (may_be_inherited && drive.holds_in_source_of(group, index, mark.hash))
     }
 
     /// Whether faults have struck the disks of all voters, and left no replica with any state.

@@ -33,6 +33,8 @@ pub struct RaftChecker {
 /// A group as of the last entry that anybody has applied.
 pub struct GroupRecord {
     pub applied: u64,
+    /// What was applied when the group was first seen. The split that made it is no later.
+    pub first_applied: u64,
     pub range: IdRange,
     pub membership: Membership,
     /// The entry after a change may have been committed by the members from before it.
@@ -131,6 +133,7 @@ impl RaftChecker {
                 id,
                 GroupRecord {
                     applied,
+                    first_applied: applied,
                     range,
                     membership,
                     earlier_membership,

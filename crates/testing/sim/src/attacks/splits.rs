@@ -149,3 +149,24 @@ fn a_shard_that_has_just_been_split_off_has_lost_no_entry() {
         },
     );
 }
+
+#[test]
+fn what_a_source_logs_after_a_split_is_no_entry_of_the_new_shard() {
+    let mut world = crate::world::World::new(0, |rng| super::Attack::LateBirth.mix(rng));
+    let mut script = AttackScript::set(&mut world);
+    let new_shard = script.split();
+    let [member, ..] = script.members::<3>();
+    let server = script.server(member);
+    for lane in &mut script.world.servers[server].process.as_mut().unwrap().threads {
+        // So no checkpoint covers the entry.
+        lane.disk_busy_until[crate::DiskQueue::Bulk as usize] = Duration::from_secs(600);
+    }
+    for _ in 0..5 {
+        let payment = script.pay_on(SHARD, member);
+        script.wait_for("a payment", |script| script.is_accepted(payment));
+    }
+    let marks = script.world.witnesses.iter().filter_map(|it| it.mark(SHARD));
+    let mark = marks.max_by_key(|it| it.number()).unwrap().clone();
+    script.wait_for("the entry", |script| script.world.has_marked_entry(server, SHARD, &mark));
+    assert!(!script.world.has_marked_entry(server, new_shard, &mark));
+}
