@@ -11,12 +11,15 @@ use tollgate_storage::{
     Failure, FailureKind, Storage, has_been_opened,
     small_file::{self, Pair},
 };
-use tollgate_topology::NodeId;
+use tollgate_topology::{ClusterFormat, NodeId};
 
 use crate::{config::NodeConfig, place::Place};
 
-/// The format in which these files last changed. The saved view has the one that the cluster requires.
+/// The version in the headers of these files.
 pub(crate) const VERSION: u32 = 25;
+/// From this format on, the view's header has the required format instead, and the identity's has the founding one. An older build
+/// must refuse by the header: it may be unable to decode the contents, and would then set the whole disk aside as damaged.
+const IN_HEADERS_FORMAT: u16 = 27;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 pub(crate) const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
@@ -44,7 +47,7 @@ impl DataDir {
         tollgate_durable::create_folder(&self.0)?;
         self.save_view(&join_info.view)?;
         let identity = self.0.join(IDENTITY);
-        save(&identity, &(join_info.node, &join_info.genesis))?;
+        save(&identity, version_for(join_info.genesis.format), &(join_info.node, &join_info.genesis))?;
         // The genesis holds the key of the coins' tags.
         let identity = File::open(identity)?;
         identity.set_permissions(PermissionsExt::from_mode(0o600))?;
@@ -99,7 +102,7 @@ impl DataDir {
             saved => saved?,
         };
         let token = saved.filter(|(of, _)| of == profile).map_or_else(rand::random, |(_, token)| token);
-        save(&path, &(profile, token)).map(|()| token)
+        save(&path, VERSION, &(profile, token)).map(|()| token)
     }
 
     pub(crate) fn forget_join_token(&self) -> Result<(), Failure> {
@@ -114,7 +117,8 @@ impl DataDir {
         }
         let lock = self.lock()?;
         for name in [IDENTITY, PLACE] {
-            self.pair(name).mend(VERSION)?;
+            let pair = self.pair(name);
+            pair.mend(version_to_read(&[&pair.main, &pair.spare])?)?;
         }
         drop(lock);
         let storage = Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))?;
@@ -199,8 +203,10 @@ impl DataDir {
     /// `None` if the directory has never been assigned to a node.
     pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let (identity, used) = (self.pair(IDENTITY), has_been_opened(&self.0)?);
-        let saved: Option<(NodeId, Genesis)> =
-            decode(if used { identity.load(VERSION) } else { small_file::load(&identity.main, VERSION) })?;
+        let saved: Option<(NodeId, Genesis)> = match used {
+            true => decode(identity.load(version_to_read(&[&identity.main, &identity.spare])?))?,
+            false => load(&identity.main)?,
+        };
         let Some((node, genesis)) = saved else {
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
@@ -224,7 +230,8 @@ impl DataDir {
 
     pub fn save_view(&self, view: &View) -> Result<(), Failure> {
         let view = View { format: view.format.as_opened(), ..view.clone() };
-        [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), &view))
+        let version = version_for(view.format.required);
+        [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), version, &view))
     }
 }
 
@@ -237,12 +244,29 @@ pub fn die_of(failure: Failure) -> ! {
     }
 }
 
-fn save(path: &Path, value: &impl BorshSerialize) -> Result<(), Failure> {
-    small_file::save(path, VERSION, &borsh::to_vec(value)?)
+fn version_for(format: u16) -> u32 {
+    if format >= IN_HEADERS_FORMAT { format.into() } else { VERSION }
+}
+
+/// Goes by the first of these files that has a sound header, and refuses one of a later build.
+fn version_to_read(paths: &[&Path]) -> Result<u32, Failure> {
+    let found = paths.iter().find_map(|path| small_file::version_of(path).transpose()).transpose()?;
+    let Some(required) = found.and_then(|it| u16::try_from(it).ok()) else { return Ok(VERSION) };
+    let formats = Build::of_process().formats;
+    let fit = ClusterFormat { in_use: formats.newest, required }.check(formats);
+    fit.map_err(|why| Failure {
+        kind: FailureKind::Version,
+        message: format!("its version is {required}: {why}"),
+    })?;
+    Ok(version_for(required))
+}
+
+fn save(path: &Path, version: u32, value: &impl BorshSerialize) -> Result<(), Failure> {
+    small_file::save(path, version, &borsh::to_vec(value)?)
 }
 
 fn load<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Failure> {
-    decode(small_file::load(path, VERSION))
+    decode(small_file::load(path, version_to_read(&[path])?))
 }
 
 fn decode<T: BorshDeserialize>(loaded: Result<Option<Vec<u8>>, Failure>) -> Result<Option<T>, Failure> {

@@ -121,6 +121,16 @@ pub fn load(path: &Path, version: u32) -> Result<Option<Vec<u8>>> {
     Err(Failure::corrupt("both its copies fail their checksums")).at(path)
 }
 
+/// The version in the file's header. `None` if there is no such file, or both its headers are damaged.
+pub fn version_of(path: &Path) -> Result<Option<u32>> {
+    let file = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file.at(path)?,
+    };
+    let header = |mut copy: &[u8]| take_checked::<([u8; 8], u32)>(&mut copy).filter(|it| it.0 == MAGIC);
+    Ok(header(&file).or_else(|| header(&file[file.len() / 2..])).map(|(_, version)| version))
+}
+
 /// Loads one of this crate's own records, which must exist. Its pair must have been mended.
 pub(crate) fn load_record<T: BorshDeserialize>(path: &Path) -> Result<T> {
     let bytes =

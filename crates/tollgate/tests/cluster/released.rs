@@ -11,6 +11,7 @@ mod unattended_raise;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::UNIX_EPOCH;
 
@@ -26,10 +27,11 @@ use tollgate_node::released::Place;
 use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, Expiry, Input, RejectReason, SecretKey, Verdict,
 };
-use tollgate_storage::small_file::Pair;
+use tollgate_storage::FailureKind;
+use tollgate_storage::small_file::{self, Pair};
 use tollgate_topology::{FORMAT, Formats};
 
-use crate::support::{PATIENCE, eventually, to};
+use crate::support::{PATIENCE, TestCluster, eventually, to};
 
 const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 /// The stores have moved with the folder.
@@ -305,6 +307,19 @@ async fn what_format_25_has_stored_opens_in_place() {
     open_in_place(25).await;
 }
 
+#[tokio::test]
+async fn deabbc1e_refuses_a_node_that_this_build_has_founded() {
+    let cluster = TestCluster::start().await;
+    for name in ["identity", "identity-spare", "view", "view-spare"] {
+        assert!(deabbc1e_refuses(&cluster.local.node(0).data_dir().join(name)), "{name}");
+    }
+}
+
+/// That release refuses a file by its header, and changes nothing. What it then fails to decode, it takes for a damaged disk.
+fn deabbc1e_refuses(path: &Path) -> bool {
+    small_file::load(path, 25).is_err_and(|it| it.kind == FailureKind::Version)
+}
+
 async fn open_in_place(format: u16) {
     let mut old = Released::unpack(&format!("format-{format}")).await;
     old.start_in_place().await;
@@ -324,9 +339,15 @@ async fn open_in_place(format: u16) {
     check_after_crash(&mut old, "1657", 5).await;
     let register = format!("credential register platform --key {}", crate::support::new_key().public());
     assert!(format >= 27 || old.refusal(&register).contains("need format 27"));
+    for node in old.local.nodes().iter().filter(|_| format <= 26) {
+        assert!(!deabbc1e_refuses(&node.data_dir().join("view")), "{} cannot go back", node.name);
+    }
     succeed(&mut old.command("upgrade"));
     assert_eq!(old.run("status")["format"]["in_use"], FORMAT);
     for node in old.local.nodes() {
+        for name in ["view", "view-spare"].iter().filter(|_| format < FORMAT) {
+            assert!(deabbc1e_refuses(&node.data_dir().join(name)), "{} would be set aside", node.name);
+        }
         let names =
             fs::read_dir(node.data_dir()).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
         assert_eq!(
