@@ -252,6 +252,7 @@
 - [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
 - [The outside check of the fixes since 1.0.0](checking-the-fixes-after-the-release.md)
+- [Checking the upgrade from deabbc1e, and the earlier bugs](checking-the-release.md)
 - [Checking witnesses and the restore from outside](checking-witnesses.md)
 - [Where CI's time goes](ci-time.md)
 - [Fuzzing](fuzzing.md)

@@ -245,6 +245,7 @@
 
 ## Upgrades
 
+- [deabbc1e took a disk of format 27 for a damaged one, and set it aside](old-build-sets-new-data-aside.md)
 - [Nodes of 657d967a acked payments after "The upgrade is finished", and those coins were spent again](old-nodes-pass-the-fence.md)
 - [While every store is down, a spare witness stops an upgrade half way](spare-witness-stalls-a-raise.md)
 - [The upgrade from 657d967a went wrong beside absent nodes](upgrade-beside-absent-nodes.md)
@@ -483,6 +484,7 @@
 - [Bugs that the fault tests found](before-f27bd9e.md)
 - [A load machine called `not_found` wrong for mints that nobody had imported yet](bench-asks-about-mints-not-yet-imported.md)
 - [The simulator took a new shard for one that had lost an entry](checker-blames-a-new-shard.md)
+- [The simulator found a new shard's lost entry in its source's log](checker-finds-an-entry-in-the-source.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
 - [The simulator blamed a claim when both holders had lost an entry](checker-misses-a-loss-in-turn.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
