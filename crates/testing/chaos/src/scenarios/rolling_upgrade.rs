@@ -90,8 +90,9 @@ async fn assert_zone_refuses(harness: &mut Harness, zone: usize, binary: &Path) 
         process.binary = binary.into();
         process.start()?;
         let (exit, log) = (process.wait_for_exit(STOPS_WITHIN).await, process.log_tail(1));
-        let has_refused =
-            exit.is_some_and(|it| !it.success()) && log.contains("Install the newer build again");
+        // The second is how a node of deabbc1e says it.
+        let refusals = ["Install the newer build again", "its version is 27, and this build reads only 25"];
+        let has_refused = exit.is_some_and(|it| !it.success()) && refusals.iter().any(|it| log.contains(it));
         ensure!(has_refused, "{} has not refused the earlier build: {log}", process.name);
     }
     Ok(())
