@@ -27,7 +27,7 @@ A replica takes 32 bytes a coin of memory. On disk it takes twice that with a fi
 - A replica that is to leave frees nothing for those that are to come. With credit, a node could be sent a shard before it had given one away, and the moves would need an order. The price is a second round of planning.
 - A repair may fill a node to 80%, and any other move to 70%. A node that has begun to shed a replica keeps it after all only below 70%. Otherwise noise around 80% would start and undo one move for ever.
 - We first subtracted a snapshot's copied bytes from the memory still to come. But a snapshot goes to the disk first, so that would have given the same memory away twice.
-- We considered smoothing the measured memory over 20 s. A passing peak costs one needless move, to a node that has room, so we left that out.
+- We considered smoothing the measured memory over 20 s. A passing peak costs one needless move, to a node that has room, so we left that out. But a peak also [undid repairs](../fixed-bugs/repair-undone-at-a-peak.md), so a move under way now outlasts one.
 
 The check of a drain and the alarm place the replicas largest first, each on the first node that fits. The planner prefers the lightest node, so within one shard of the limit they can disagree.
 

@@ -77,6 +77,7 @@
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
+- [A repair that made progress was undone, and begun again on the same node](repair-undone-at-a-peak.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [A machine that was reverted with its memory voted as if it had forgotten nothing](reverted-memory.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)

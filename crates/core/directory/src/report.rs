@@ -56,6 +56,12 @@ pub struct DiskUsage {
 
 impl DiskUsage {
     pub(crate) const FORMAT: u16 = 27;
+
+    /// What the reserve gains for each byte of a checkpoint, even an unfinished one. A fixed reserve gains nothing, and a replica
+    /// then needs just two checkpoints.
+    pub(crate) fn reserve_per_checkpoint_byte(&self) -> u64 {
+        if self.bytes_per_checkpoint_byte > 2 { u64::from(self.bytes_per_checkpoint_byte) - 1 } else { 0 }
+    }
 }
 
 #[derive(

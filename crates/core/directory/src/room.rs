@@ -123,6 +123,20 @@ impl<'a> Rooms<'a> {
         lacks_disk.then_some(Resource::Disk)
     }
 
+    /// What the node is so short of that its learner must stop at once, or else its shards may refuse payments.
+    pub fn urgent_lack(&self, node: NodeId, group: &GroupInfo) -> Option<Resource> {
+        let host = &self.cluster.hosts[node];
+        if host.memory().is_nearly_full() {
+            return Some(Resource::Memory);
+        }
+        let to_copy = self.copied_bytes(node, group).map_or(0, |it| group.bytes().saturating_sub(it));
+        let lacks_disk = match host.disk() {
+            Some(disk) => disk.free_bytes < disk.reserve_bytes.saturating_add(to_copy),
+            None => host.is_disk_nearly_full(),
+        };
+        lacks_disk.then_some(Resource::Disk)
+    }
+
     /// Adds the node's replicas of these groups to the other wanted nodes. It ignores one that no other node could hold however
     /// much room it had, as in a zone of one node.
     pub fn evacuate<'b>(
@@ -156,19 +170,26 @@ impl<'a> Rooms<'a> {
         shortfall
     }
 
-    /// What the replica takes on this node, less the part that a learner has already. A snapshot goes to the disk first.
+    /// What the replica takes on this node, less what its learner has already stored or added to the reserve. A snapshot goes to the disk first.
     fn size(&self, node: NodeId, group: &GroupInfo) -> Size {
         let hosts = &self.cluster.hosts;
-        let copied = match self.cluster.state(group, node).filter(|_| !group.has_voter_on(node)) {
-            Some(&ReplicaState::Receiving { bytes }) => bytes,
-            Some(ReplicaState::Following { .. }) => return Size::default(),
-            _ => 0,
-        };
+        let Some(copied) = self.copied_bytes(node, group) else { return Size::default() };
         let copies = hosts[node].disk().map_or(0, |disk| disk.bytes_per_checkpoint_byte);
         let other_files =
             group.voters().filter_map(|it| hosts[it].disk()).map(|it| it.other_bytes_per_replica);
         let disk = group.bytes() * u64::from(copies) + other_files.min().unwrap_or(0);
-        Size { memory: group.bytes(), disk: disk.saturating_sub(copied) }
+        let growth = hosts[node].disk().map_or(0, |disk| disk.reserve_per_checkpoint_byte());
+        let measured = copied + copied.min(group.bytes()) * growth;
+        Size { memory: group.bytes(), disk: disk.saturating_sub(measured) }
+    }
+
+    /// How much of its snapshot a learner on this node has. `None` once it has all.
+    fn copied_bytes(&self, node: NodeId, group: &GroupInfo) -> Option<u64> {
+        match self.cluster.state(group, node).filter(|_| !group.has_voter_on(node)) {
+            Some(&ReplicaState::Receiving { bytes }) => Some(bytes),
+            Some(ReplicaState::Following { .. }) => None,
+            _ => Some(0),
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 //! - [`placement`] gives every group to a team, so that the teams carry the same weight;
 //! - [`team_leaders`] gives each team of small machines one leader, and spreads those over the zones;
 //! - [`round`] orders the next move for as many groups as the nodes have room for, and evens out the leaders;
-//! - [`progress`] finds the moves that have stalled;
+//! - [`progress`] finds the moves that have stalled or run out of room;
 //! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out;
 //! - [`trios`] gives every group its witnesses.
 //!

@@ -238,10 +238,12 @@ impl<'a> DraftPlacement<'a> {
 
     fn may_hold(&self, node: NodeId, group: &GroupInfo, fill: Fill) -> bool {
         let has_room = || self.rooms.lack(node, group, fill).is_none();
+        // Whether a move under way has the room to go on is for `progress` to say.
+        let goes_on = fill == Fill::Tight && group.route.membership.on(node).is_some();
         self.cluster.hosts[node].wanted
             && match group.has_voter_on(node) {
                 true => !self.cluster.settings.balancing || has_room(),
-                false => !self.progress.avoids(group, node) && has_room(),
+                false => !self.progress.avoids(group, node) && (goes_on || has_room()),
             }
     }
 

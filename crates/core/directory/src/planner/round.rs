@@ -1,6 +1,6 @@
 //! One round of orders: the next step towards each group's goal, as far as the nodes have room for it.
 
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
@@ -9,7 +9,6 @@ use super::team_leaders::{RecentChoices, TeamLeaders};
 use super::{Goals, leader_load::LeaderLoad, progress::MoveProgress, teams::Team};
 use crate::NodeLifecycle;
 use crate::cluster::{ClusterModel, GroupInfo, PerNode};
-use crate::room::{Fill, Rooms};
 
 /// Each leadership transfer or split pauses its shard briefly, so a node is asked for only this many at once.
 const PAUSES_PER_NODE: u32 = 2;
@@ -142,17 +141,16 @@ impl<'a> PlanningRound<'a> {
     /// Undoes the moves that have stalled or whose new nodes lack room, and in an outage the copying that can wait.
     pub fn undo_moves(&mut self, progress: &MoveProgress) {
         let cluster = self.cluster;
-        let rooms = LazyCell::new(|| Rooms::new(cluster));
         for group in &cluster.groups {
             let members = &group.route.membership;
             let Some(to) = members.learner().map(|it| it.id.node) else { continue };
             let can_wait = members.leaving.is_some() && !group.voters().any(|it| cluster.hosts[it].lost);
-            if progress.avoids(group, to)
-                || rooms.lack(to, group, Fill::Tight).is_some()
-                || cluster.has_outage && can_wait && !cluster.is_serving(group, to)
-            {
+            let is_put_off = cluster.has_outage && can_wait && !cluster.is_serving(group, to);
+            if progress.avoids(group, to) || is_put_off {
                 reached("directory: undoing a move");
-                self.order(group, ChangeKind::Drop(to));
+                if self.order(group, ChangeKind::Drop(to)) && is_put_off {
+                    tracing::info!(group = %group.route.group, %to, "undoing a move that can wait for an outage to end");
+                }
             }
         }
     }

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_directory::{AlarmKind, CommandError, DirectoryCommand, Genesis, RosterReport};
 use tollgate_topology::NodeId;
 
-use crate::model::{SimulatedCluster, WorkDone, genesis, profile};
+use crate::model::{BYTES_PER_COIN, SimulatedCluster, WorkDone, genesis, profile};
 
 const MB: u64 = 1_000_000;
 
@@ -39,6 +39,97 @@ fn a_move_to_a_disk_that_fills_is_undone_and_holds_up_no_repair() {
         model.run(70);
         model.settle();
         assert_eq!((held(&model, 2), held(&model, 7)), (0, 0));
+    }
+}
+
+/// Node 2 is dead, and its first replica is being copied to the node that is returned.
+fn repairing(nodes: usize) -> (SimulatedCluster, NodeId) {
+    let mut model = SimulatedCluster::found(genesis(nodes, 3, 3).unwrap(), 80_000_000);
+    model.stop(2);
+    loop {
+        model.step();
+        let learner = model.shards().find_map(|it| Some(it.route.membership.learner()?.id.node));
+        if let Some(node) = learner {
+            return (model, node);
+        }
+    }
+}
+
+/// Leaves the node too little memory to be given a repair, though its guard is still far off.
+fn crowd_memory(model: &mut SimulatedCluster, node: NodeId) {
+    model.other_memory.insert(node, 810_000 * MB);
+    model.memory_limits.insert(node, 1_000_000 * MB);
+}
+
+/// Leaves the node the disk for a shard's snapshot, and not for its next checkpoint.
+fn crowd_disk(model: &mut SimulatedCluster, node: NodeId) {
+    model.disk_sizes.insert(node, 1_000_000 * MB);
+    let (disk, shard_bytes) = (model.usage(node).1, model.shards().next().unwrap().coins * BYTES_PER_COIN);
+    model
+        .disk_sizes
+        .insert(node, 1_000_000 * MB - disk.free_bytes + disk.reserve_bytes + shard_bytes * 3 / 2);
+}
+
+#[test]
+fn a_repair_that_just_fits_is_not_undone_by_the_reserve_that_its_own_snapshot_adds() {
+    let mut genesis = genesis(6, 3, 3).unwrap();
+    genesis.settings.split_coins = 40_000_000;
+    // The shards hold 40 GB, and a copy takes half a minute.
+    let mut model = SimulatedCluster::found(genesis, 400_000_000);
+    model.do_reserves_grow = true;
+    model.disk_sizes.insert(NodeId(5), (4 * 40_000 + 300) * MB);
+    model.stop(2);
+    assert_eq!((model.run(600).drops, held(&model, 2)), (0, 0));
+}
+
+#[test]
+fn a_repair_outlasts_passing_peaks_of_memory_or_disk() {
+    for crowd in [crowd_memory, crowd_disk] {
+        let (mut model, node) = repairing(6);
+        let mut undone = 0;
+        for _ in 0..60 {
+            undone += model.run(3).drops;
+            crowd(&mut model, node);
+            undone += model.run(1).drops;
+            model.memory_limits.clear();
+            model.disk_sizes.clear();
+        }
+        assert_eq!((undone, held(&model, 2)), (0, 0));
+    }
+}
+
+#[test]
+fn a_repair_whose_node_stays_short_of_room_is_undone_once_and_goes_to_another() {
+    for crowd in [crowd_memory, crowd_disk] {
+        let (mut model, node) = repairing(9);
+        let learners = |model: &SimulatedCluster| {
+            model
+                .shards()
+                .filter(|it| it.route.membership.learner().is_some_and(|it| it.id.node == node))
+                .count()
+        };
+        model.stalling.insert(node);
+        model.run(2);
+        let begun = learners(&model);
+        crowd(&mut model, node);
+        assert_eq!((model.run(15).drops as usize, learners(&model)), (begun, 0));
+        assert_eq!((model.run(200).drops, held(&model, 2)), (0, 0));
+    }
+}
+
+#[test]
+fn a_repair_is_undone_at_once_if_it_would_make_its_node_refuse_payments() {
+    for is_memory in [true, false] {
+        let (mut model, node) = repairing(6);
+        let before = model.shards().filter(|it| it.voters().contains(&node)).count();
+        let (memory, disk) = model.usage(node);
+        if is_memory {
+            model.memory_limits.insert(node, memory.used_bytes / 86 * 100);
+        } else {
+            model.disk_sizes.insert(node, 2 * memory.used_bytes + disk.reserve_bytes + 200 * MB);
+        }
+        model.run(3);
+        assert_eq!(held(&model, node.0), before);
     }
 }
 

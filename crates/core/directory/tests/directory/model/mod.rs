@@ -10,8 +10,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use shard::BYTES_PER_COIN;
-pub use shard::{SimulatedShard, WorkDone};
+pub use shard::{BYTES_PER_COIN, SimulatedShard, WorkDone};
 use tollgate_directory::*;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Expiry, Ledger, LedgerId, PublicKey};
@@ -39,6 +38,8 @@ pub struct SimulatedCluster {
     pub other_memory: BTreeMap<NodeId, u64>,
     /// A replica takes twice its memory of these.
     pub disk_sizes: BTreeMap<NodeId, u64>,
+    /// Like the default one, a reserve grows by three bytes for each byte of a checkpoint, finished or not.
+    pub do_reserves_grow: bool,
     pub full_disks: BTreeSet<NodeId>,
     /// Nodes whose learners are alive, and copy nothing.
     pub stalling: BTreeSet<NodeId>,
@@ -115,6 +116,7 @@ impl SimulatedCluster {
             memory_limits: BTreeMap::new(),
             other_memory: BTreeMap::new(),
             disk_sizes: BTreeMap::new(),
+            do_reserves_grow: false,
             full_disks: BTreeSet::new(),
             stalling: BTreeSet::new(),
             raised: Vec::new(),
@@ -372,10 +374,11 @@ impl SimulatedCluster {
         let of = |figures: &BTreeMap<NodeId, u64>| figures.get(&node).copied();
         let used_bytes = in_memory + of(&self.other_memory).unwrap_or(0);
         let size = if self.full_disks.contains(&node) { 0 } else { of(&self.disk_sizes).unwrap_or(1 << 50) };
+        let (on_disk, growth) = if self.do_reserves_grow { (in_memory, 3 * in_memory) } else { (on_disk, 0) };
         let disk = DiskUsage {
             free_bytes: size.saturating_sub(on_disk),
-            reserve_bytes: 100_000_000,
-            bytes_per_checkpoint_byte: 2,
+            reserve_bytes: 100_000_000 + growth,
+            bytes_per_checkpoint_byte: if self.do_reserves_grow { 4 } else { 2 },
             other_bytes_per_replica: 0,
         };
         (MemoryUsage { used_bytes, limit_bytes: of(&self.memory_limits).unwrap_or(0) }, disk)
