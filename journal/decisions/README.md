@@ -143,6 +143,7 @@
 - [Signatures without IFMA](fallback-verifier.md)
 - [Fewer turns, and replication that does not wait](fewer-turns.md)
 - [The fixed costs: threads, wake-ups and rounds](fixed-costs.md)
+- [The tail and the hard cases on a quiet machine](hard-cases-on-one-machine.md)
 - [Six nodes on one machine: haste, and what limits capacity](haste.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Many small machines: packets, hops and the slowest percent](many-small-machines.md)

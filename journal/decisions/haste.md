@@ -2,8 +2,8 @@
 
 Subject: Speed
 
-- **Decision:** A node that has four or more cores, little to send and no lateness makes its rounds six times shorter, and gathers no signatures.
-- **Status:** In use. In the last measurement haste seems not to have begun, so the aim of 13 ms is missed. **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
+- **Decision:** A node that has four or more cores, little traffic and no lateness makes its rounds six times shorter, and gathers no signatures.
+- **Status:** In use. The aim of 13 ms is met with files in memory, but **on the disk p99 is worse than deabbc1e's.** **The aim of 1.5 times deabbc1e's capacity is missed** on a machine without IFMA.
 - **Key figure:** At 5,000 a second, rounds that were four and eight times shorter gave a p99 of 13.6 and 9.7 ms, where deabbc1e had 19.8 to 26.4. They took twice the CPU.
 - **What lost:** Shorter rounds alone, entries between rounds, a third lane, a third signature thread, fewer shards, and larger batches of signatures.
 
@@ -33,12 +33,26 @@ A payment with a claim waits for three rounds of up to 4 ms, and for a gap of 1.
 **The rule as it landed met 13 ms in one run of four.** At 61703f3e, for 8 s each, p50 was 7.5, 10.4, 11.5 and 6.4 ms, and p99 18.8, 21.1, 21.9 and 12.0. The seconds with a median under 7 ms had a p99 of 9.7 to 15.3.
 In the other three runs the median fell by steps, as if the nodes entered haste one by one. We suspect the import: a stated slowness halves only every six seconds. Haste now goes by the present one, and by the machine's idle time.
 
-**Since then it seems not to begin at all.** In three turns on a quiet 32-core EPYC, with files in memory, ea862ac3 had a p50 of 3.8 to 4.5 ms and a p99 of 6.1 to 9.7, at 1,490 to 1,560 µs a payment.
-19cf4ec4 had 7.8 to 8.4 and 17.5 to 18.9, at 755 to 907 µs. That machine was mostly idle, so the rule should have let haste begin. We suspect its `/proc/uptime`, and have not found the cause.
+**Then it seemed not to begin at all.** In three turns on a quiet 32-core EPYC, with files in memory, ea862ac3 had a p50 of 3.8 to 4.5 ms and a p99 of 6.1 to 9.7, at 1,490 to 1,560 µs a payment.
+19cf4ec4 had 7.8 to 8.4 and 17.5 to 18.9, at 755 to 907 µs. That machine was mostly idle, so the rule should have let haste begin. We wrongly suspected its `/proc/uptime`.
+
+The two nodes whose logs we read were in haste. But a light client now [keeps to one link](small-clients.md), so one node took all the payments. We infer that it sent over 4.8 MB a second and never began, and every payment waits for that node.
+Haste now goes by the mean of the bytes sent and received, which is the same for an even load. These runs of 10 and 15 s are three each, but for the second row's one. deabbc1e took turns with the fixed build.
+
+| files | build | p50, ms | p99, ms | µs a payment |
+| --- | --- | --- | --- | --- |
+| in memory | deabbc1e | 10.7 to 11.2 | 18.6 to 19.6 | 571 to 633 |
+| | 3420fd27 | 7.9 | 17.4 | 820 |
+| | with that change alone | 3.6 to 3.9 | 6.4 to 6.9 | 1,493 to 1,541 |
+| on the disk | deabbc1e | 11.8 to 12.3 | 21.1 to 21.6 | 722 to 755 |
+| | 93351852, which has it | 6.0 to 6.1 | **24.2 to 32.0** | 1,508 to 1,545 |
+
+We did not trace the tail on the disk. Nine processes share that disk, haste multiplies their syncs, and each run came soon after one at 150,000 a second. Slow syncs may also take nodes in and out of haste.
+One run at 15,000 a second, in memory, had a p50 of 5.9 ms and a p99 of 24.
 
 ## In detail: when a node is in haste
 
-Four times a second, a node of at least four cores looks at the bytes that it has sent its peers, at its present [slowness](slowness.md), and at its machine's idle time. Haste ends at once at 8 MB a second, 3 ms or 60% busy. It begins after a second under three fifths of each.
+Four times a second, a node of at least four cores looks at the mean of the bytes that it has sent and received, at its present [slowness](slowness.md), and at its machine's idle time. Haste ends at once at 8 MB a second, 3 ms or 60% busy. It begins after a second under three fifths of each.
 So a node under load pays nothing for it, and neither does one whose machine or disk is full. The beat is not changed.
 
 The idle time came later. Slowness rises only once a machine is full, so thirty quiet clusters on one machine would each spend CPU that the others need. **Wherever haste begins, it still costs half as much CPU again as deabbc1e.** The table shows no setting that has the wait without that.

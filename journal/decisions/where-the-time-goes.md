@@ -155,7 +155,7 @@ In the row of 400,000, a starved load machine raised every cell. The other three
 The grid of 18 teams with its beat of 9 ms (c4d8812d) then took turns with direct links at 7 ms (0d39af9c), at 420,000 a second. The grid had 108 / 502, 141 / 770 and 112 / 528, and the links 95 / 428, 97 / 774 and 146 / 893.
 Neither is clearly quicker. The grid stays, since its leaders sent 2,500 packets a second and not 4,150, and a payment took 97 µs and not 101.
 
-On one machine, [in turns with deabbc1e](../../results/one-machine/turns.csv), nine small nodes took 73% of the CPU, with a p50 of 20 ms against 16. Six nodes at 150,000 a second gained only in p50. At 5,000 they took half as much CPU again, for a p50 of 8 ms against 13.
+On one machine, in turns of 22775759 with deabbc1e (`git show 3420fd27:results/one-machine/turns.csv`), nine small nodes took 73% of the CPU, with a p50 of 20 ms against 16. Six nodes at 150,000 a second gained only in p50. At 5,000 they took half as much CPU again, for a p50 of 8 ms against 13.
 
 On 126 machines with 200 million coins and one shard for each team (05112681), `retail` had 73 / 383 at 500,000 a second. The four load machines that kept to their plans had 55 to 76 / 118 to 146.
 **A million a second were accepted** for 12 s, at 127 / 635 and 93 µs. Followers were then fuller than leaders.
