@@ -2,6 +2,12 @@
 
 Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
+## Lost acks
+
+| fault | more |
+| --- | --- |
+| Without witnesses, a surviving disk that missed a split may have neither a log nor an annex of the new shard. It then does not count, and that shard's last acks stay `unproved` though two disks of three are salvaged. | [entry](fixed-bugs/annex-needs-witnesses.md#what-the-random-test-found) |
+
 ## Security
 
 | fault | more |
@@ -12,6 +18,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 
 | fault | more |
 | --- | --- |
+| While a majority includes replicas that copy a large ledger over narrow links, claims can last 27 s and statuses are refused, though annexes are on. | [entry](decisions/the-last-check.md#every-failure) |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |

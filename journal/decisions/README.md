@@ -269,6 +269,7 @@
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
+- [The last check of the round](the-last-check.md)
 
 ## The code and its documents
 
