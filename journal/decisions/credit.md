@@ -116,7 +116,7 @@ These lost. With random stalls, runs differ by a tenth, so we trust only the lar
 - A full cluster loses the gain of quiet Claims, which in the simulator is about a tenth. So it has two stable rates.
 - Aborts need no credit, and [can swamp a starved leader](../open-bugs/aborts-swamp-a-starved-leader.md).
 - A bottleneck that makes no leader busy, such as a narrow link, still gets 600 ms of work.
-- A chain is not shown to make 100,000 links a second, and [on a quiet machine it is slower than deabbc1e's](hard-cases-on-one-machine.md#the-chain-has-become-slower). We guessed that its client's window holds it back, and 1aad1380 has switches for that. On a starved machine, a window four times as wide made 11,000 links a second against 15,000,
+- A chain is not shown to make 100,000 links a second, and [on a quiet machine it was slower than deabbc1e's until a fix](hard-cases-on-one-machine.md#the-chain-had-become-slower). We guessed that its client's window holds it back, and 1aad1380 has switches for that. On a starved machine, a window four times as wide made 11,000 links a second against 15,000,
   and raised the p99 of the shard's other payments from 154 to 1,338 ms, in one run each. So we left it alone.
   On a machine with a load average of 120, `bench` made 46,000 to 71,000 links a second in three runs. The leader's lane took about 7 µs a link and was under half busy, and links waited 300 to 550 ms there, as they would for a late parent. Nor have we timed a storm beside a sweep, or very wide payments at the peak.
 - A refusal tells the client its reason and a fixed delay, but its cause is only in the metrics.

@@ -3,7 +3,7 @@
 Subject: Speed
 
 - **Decision:** Nothing is changed for the tail at 150,000 a second, which follows the disk and the host.
-- **Status:** **A sweep chain makes 30,000 to 36,000 links a second, where deabbc1e makes 49,000.** We have not found why.
+- **Status:** A sweep chain made 30,000 to 36,000 links a second, where deabbc1e makes 49,000. That is [fixed](../fixed-bugs/quiet-claims-slow-a-chain.md), but not yet measured again on these machines.
 - **Key figure:** At 150,000 a second, an undisturbed second has a p99 of about 44 ms, and deabbc1e's about 48.
 - **What lost:** The guesses that checkpoints, splits or credit make that tail.
 
@@ -28,7 +28,7 @@ In five pairs of turns on the disk, the new build had 92, 66, 77, 81 and 177 ms,
 - On nine small nodes, ea862ac3 took 85.8 and 92.7 µs, and 3420fd27 93.2 and 93.5. Only the API's part clearly differs: 5.1 and 5.8, against 7.2 and 7.3. We did not find the commit, and changed nothing.
 - Version 2 of payments, which brought assets, costs `retail` nothing that we can measure. In six turns on those nine nodes, 286eac44 took 90.6 to 94.2 µs and 7a74cfe6 91.4 to 97.9, with medians of 93.2 and 93.3. That leaves out the later commits for assets, and [freezes](freezes.md).
 
-## The chain has become slower
+## The chain had become slower
 
 Each row is one run of `sweep-chain --capacity 100000`, for 4 to 10 s.
 
@@ -40,8 +40,8 @@ Each row is one run of `sweep-chain --capacity 100000`, for 4 to 10 s.
 | the same, twice | 100,000 | 30,313 and 35,642 | 39 and 41 |
 | the same with `cores=10` | 100,000 | 31,187 | 40 |
 
-No lane was over 57% busy, and the shard's other payments had a p99 of about 30 ms. So the leader has room. The rate fits two causes, neither of which we tried.
-One thread without IFMA checks about that many signatures, so one stream's may be checked in turn. Or the client's window stays at its least of 2,048, with trips of 60 ms. 564ac20b [still made 49,750](applying-in-batches.md#chains-and-storms), on another machine.
+No lane was over 57% busy, and the shard's other payments had a p99 of about 30 ms. So the leader has room. We suspected that one thread checks all of a stream's signatures, or that the client's window stays at its least of 2,048.
+The cause was in the validator: [quiet Claims held up the links' children](../fixed-bugs/quiet-claims-slow-a-chain.md). 564ac20b [still made 49,750](applying-in-batches.md#chains-and-storms), on another machine.
 
 ## The other cases
 

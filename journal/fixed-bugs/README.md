@@ -8,6 +8,7 @@
 - [The archive](#the-archive)
 - [Restores and audits](#restores-and-audits)
 - [Upgrades](#upgrades)
+- [Speed](#speed)
 - [Overload and slow machines](#overload-and-slow-machines)
 - [Tokens and security](#tokens-and-security)
 - [Assets, issuers and imports](#assets-issuers-and-imports)
@@ -253,6 +254,10 @@
 - [The upgrade from 657d967a needed a right that no page gives](upgrade-needed-a-right-to-delete.md)
 - [`upgrade` said "The upgrade is finished", and had raised no format](upgrade-says-finished.md)
 - [`witness remove` failed at a node of 1.0.0, although it had removed the witness](witness-remove-at-an-old-node.md)
+
+## Speed
+
+- [Quiet Claims slowed a sweep chain by a third](quiet-claims-slow-a-chain.md)
 
 ## Overload and slow machines
 

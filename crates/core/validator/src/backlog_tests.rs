@@ -46,7 +46,7 @@ impl ModelShard {
     }
 }
 
-fn beside_two_shards() -> Validator {
+pub(crate) fn beside_two_shards() -> Validator {
     let routes = <[IdRange; 2]>::from(IdRange::ALL.split(UPPER_HALF).unwrap()).map(|range| Route {
         group: GroupId::shard(range.first, 0),
         range,

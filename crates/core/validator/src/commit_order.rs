@@ -10,12 +10,18 @@ use std::collections::VecDeque;
 use hashbrown::{HashMap, HashSet};
 use tollgate_payment::PaymentId;
 
+/// A slot is taken to have a long chain if one of its Commits waits while this many payments hold up children.
+const LONG_CHAIN: usize = 16;
+const CHAINS_REMEMBERED: usize = 32;
+
 /// `T` is a Commit.
 pub(crate) struct CommitOrder<T> {
     /// The payments whose Commit is still to go. Most are here for a while, so the set holds only short names, and stays in the cache.
     expected: HashSet<u64>,
     /// The children that wait behind some of those.
     behind: HashMap<u64, Vec<(PaymentId, T)>>,
+    /// The slots that have had a long chain. Each stays until another takes its place, since these are few of the 65,536.
+    chains: [Option<u16>; CHAINS_REMEMBERED],
 }
 
 /// Bits of the digest. Should two payments share them, a child is only held for a while, or sent early.
@@ -26,7 +32,7 @@ fn short(payment: &PaymentId) -> u64 {
 
 impl<T> CommitOrder<T> {
     pub fn new() -> Self {
-        Self { expected: HashSet::new(), behind: HashMap::new() }
+        Self { expected: HashSet::new(), behind: HashMap::new(), chains: [None; CHAINS_REMEMBERED] }
     }
 
     /// Makes the payment's children wait until its Commit is sent or it [steps aside](Self::step_aside).
@@ -41,6 +47,12 @@ impl<T> CommitOrder<T> {
         self.expected.contains(&short(payment))
     }
 
+    /// Whether the payment is probably a link of a long chain, so that children will wait for its grants.
+    #[inline]
+    pub fn is_in_a_chain(&self, payment: &PaymentId) -> bool {
+        self.chains[usize::from(payment.slot()) % CHAINS_REMEMBERED] == Some(payment.slot())
+    }
+
     /// Sends the Commit now, or right after its parent's.
     pub fn join(
         &mut self,
@@ -52,6 +64,9 @@ impl<T> CommitOrder<T> {
         if let Some(parent) = parent.filter(|parent| self.holds_up_children(parent)) {
             self.behind.entry(short(&parent)).or_default().push((payment, commit));
             self.expect(payment);
+            if self.behind.len() >= LONG_CHAIN {
+                self.chains[usize::from(payment.slot()) % CHAINS_REMEMBERED] = Some(payment.slot());
+            }
         } else {
             send(&commit);
             self.step_aside(payment, send);

@@ -166,7 +166,10 @@ impl Validator {
     fn begin_or_refuse(&mut self, now: Now, (Arrival { at, tag, client, payment }, outcome): Departure) {
         let is_cautious = self.caution.is_due(now, self.shard_client.last_very_slow_write);
         // A limit on a shard follows its replies, so while there is one they must all come.
-        let is_quiet = self.may_be_quiet && !self.shard_client.limits_a_shard_of(&payment);
+        // A link's children wait for its grants. Without those they would wait until it is accepted.
+        let is_quiet = self.may_be_quiet
+            && !self.shard_client.limits_a_shard_of(&payment)
+            && !self.commit_order.is_in_a_chain(&payment.id());
         match outcome {
             Ok(()) => self.start(now, Some((tag, at)), client, |it| {
                 it.is_quiet = is_quiet;
@@ -623,6 +626,7 @@ mod tests {
     use tollgate_topology::{IdRange, Membership};
 
     use super::*;
+    use crate::backlog_tests::beside_two_shards;
 
     fn beside_one_shard() -> Validator {
         let (group, leader, membership) =
@@ -670,6 +674,43 @@ mod tests {
     #[test]
     fn a_payment_that_waits_only_for_its_own_copy_blames_no_rival() {
         assert_eq!(reason_at_the_deadline(ShardReply::ParkedBehindCopy), Some(RetryReason::Overloaded));
+    }
+
+    /// Submits a payment that has one input away from home, and returns the request that claims it.
+    fn claim_of(validator: &mut Validator, payment: &Payment) -> tollgate_ledger::ShardRequest {
+        validator.ask(Now::ZERO, 1, ClientId(1), ClientRequest::Submit(payment.clone()));
+        let mut sent = Vec::new();
+        validator.dispatch(Now::ZERO, None, |_, dispatch| {
+            if let Dispatch::Requests { requests, .. } = dispatch {
+                sent.extend(requests.iter());
+            }
+        });
+        let is_claim =
+            |op: &Op| matches!(op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }));
+        sent.into_iter().find(|it| is_claim(&it.op)).expect("an input is claimed")
+    }
+
+    #[test]
+    fn a_link_that_overtakes_its_parent_asks_for_its_grant_but_other_payments_stay_quiet() {
+        let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+        let coins = (0..).map(|number| Draft::mint(number, vec![output]).seal().unwrap().spend(0));
+        let [mut heads, mut receipts] =
+            [0, 1].map(|half| coins.clone().filter(move |it| it.coin.payment.prefix() >> 31 == half));
+        let mut link = |head: tollgate_payment::Input| {
+            let total = Output { amount: Amount::new(head.amount.get() + 1).unwrap(), ..output };
+            Draft::repeatable_transfer(vec![head, receipts.next().unwrap()], vec![total]).seal().unwrap()
+        };
+        let [other, first] = [(); 2].map(|()| link(heads.next().unwrap()));
+        let chain = Vec::from_iter(std::iter::successors(Some(first), |it| Some(link(it.spend(0)))).take(40));
+
+        let mut validator = beside_two_shards();
+        validator.allow_quiet_writes(true);
+        let claims = Vec::from_iter(chain[..30].iter().map(|link| claim_of(&mut validator, link)));
+        let grant = ShardReply::Claimed { watermark: Timestamp::ZERO };
+        let grants = claims[1..].iter().map(|claim| (claim.call, grant)).collect();
+        validator.take_replies(Now::ZERO, GroupId::shard(1 << 31, 0), grants);
+        let are_quiet = [&chain[39], &other].map(|it| claim_of(&mut validator, it).waiting.is_quiet);
+        assert_eq!(are_quiet, [false, true]);
     }
 
     /// How long an attempt lasts whose Claim is never granted, at a slow shard that answers for this long.
