@@ -38,7 +38,8 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | On the full ledger, spools that drained at full speed lowered goodput. They now yield to a busy lane, which is not measured. | [entry](decisions/where-the-time-goes.md#its-other-windows) |
 | A disk that is too slow for spilling spools has clients wait 5 s, as a full one does. | [entry](fixed-bugs/slow-disk-called-full.md) |
-| With a zone down, a team whose two nodes are both starved keeps its shards. | [entry](decisions/where-the-time-goes.md#the-table) |
+| With a zone down, a team whose two nodes are both starved keeps its shards. | [entry](decisions/where-the-time-goes.md#on-noisier-hosts) |
+| If every process is killed and both stores then hide one witness's copy of its marks, the shards of that trio wait. This once took four minutes. | [entry](decisions/where-the-time-goes.md#what-the-operations-showed) |
 | Haste did not begin on one idle machine, so p99 at 5,000 a second was 18 ms and not 10. | [entry](decisions/haste.md) |
 | An index that offers one part of a payout in successive answers gets it paid each time. A frozen payer's transfer seldom names the freeze. | [entry](decisions/breaking-freezes.md) |
 | The directory's model charges a learner no memory, so its tests cannot see a node that a half-loaded snapshot fills. | [entry](decisions/checking-annexes.md#the-changed-tests) |

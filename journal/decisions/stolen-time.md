@@ -9,7 +9,7 @@ Subject: Overload and slow machines
 
 ## The problem
 
-With a zone down, a team's two nodes are both needed for every commit. [On 126 machines](where-the-time-goes.md#the-table), hosts took a core or more from both nodes of one team, and p99 was 12.7 s.
+With a zone down, a team's two nodes are both needed for every commit. [On 126 machines](where-the-time-goes.md#on-noisier-hosts), hosts took a core or more from both nodes of one team, and p99 was 12.7 s.
 And when a frozen zone returned as another died, [the returning nodes had clients](annexes.md#figures) while they applied 20 s of log. We found these causes by reading.
 
 - What a follower states rises with its own load too. A starved one with few clients states about as much as a sound one with many, so it keeps those few.

@@ -3,13 +3,70 @@
 Subject: Speed
 
 - **Decision:** Team leaders stay, with credit. Next come less work for a follower, fewer hops for small clients, and a way round a starved team.
-- **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on three sets of hosts.
-- **Key figure:** With 4 billion coins on 126 machines and a zone down, `gateways` had 493,000 to 500,000 a second accepted, where the first run had 250,000. The p99 was 618, 893 and 12,714 ms.
+- **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on four sets of hosts.
+- **Key figure:** With 4 billion coins on 126 machines and a zone down, all 500,000 a second of `gateways` were accepted in three runs of two minutes. The p99 was 272, 211 and 256 ms.
 - **What lost:** Team leaders without credit, shorter beats, real-time priorities, pinned lanes and cores that never sleep.
 
 ## The table
 
-These are two windows of 30 s of `gateways` at 500,000 a second on the full ledger, at e707171a. Each is the better of its kind, and [the manual](../../docs/performance.md#the-full-ledger) has the others.
+These are two runs of `gateways` at 500,000 a second on the full ledger, at 7d18512b. The second is the best of three, and [the manual](../../docs/performance.md#the-full-ledger) has the others.
+
+| | every zone up | a zone down | the limit |
+| --- | --- | --- | --- |
+| The typical payment, ms | 63 | 87 | 19 |
+| The slowest 1%, ms | over 148 | over 211 | the same |
+| The servers' CPU for a payment, µs | 118 | not measured | 18 |
+
+| ms in each phase | up: typical | slowest 1% | down: typical | slowest 1% |
+| --- | --- | --- | --- | --- |
+| client, API and retries | 12 | 25 | 18 | 35 |
+| admission and signatures | 3 | 5 | 6 | 25 |
+| validator | 0 | 2 | 1 | 1 |
+| the claim's hops | 6 | 31 | 7 | 35 |
+| the claim's queue, sync, replication and marks | 6 | 38 | 9 | **54** |
+| the commit's hops, and the reply's | **26** | **57** | **31** | 51 |
+| the commit's queue, sync, replication and marks | 10 | 36 | 16 | 49 |
+
+Cells give the median machine and the last.
+
+| cores, of two | up: 37 leaders | 71 followers | down: 36 leaders | 36 followers |
+| --- | --- | --- | --- | --- |
+| busy | 1.07, 1.35 | 0.97, 1.34 | 1.15, 1.46 | 1.32, **1.52** |
+| of that, the lane | 0.41, 0.56 | 0.21, 0.35 | 0.40, 0.50 | 0.28, 0.44 |
+| of that, signatures | 0.00, 0.16 | 0.12, 0.30 | 0.02, 0.29 | 0.24, 0.39 |
+| of that, the API | 0.02, 0.15 | 0.12, 0.18 | 0.04, 0.19 | 0.16, 0.21 |
+| taken by the host | 0.05, 0.29 | 0.08, 0.86 | 0.06, 0.27 | 0.12, **1.07** |
+
+**We cannot credit the code for the gain** over [the runs before](#on-noisier-hosts). The hosts took half as much or less, the stores kept up, and ten machines made the load in place of six. The only change on the payment's path, [steering by stolen time](stolen-time.md), lost its one turn on 63 machines.
+
+### Why each row is missed
+
+| row | bottleneck | roofline | what we tried |
+| --- | --- | --- | --- |
+| The headline | Waiting for beats. With half the load and every zone up, p50 was still 58 ms and p99 125. The slowest payments take about four times the typical time in every phase, as wide ones must: they wait for the last of many teams. | 19 ms | [Other beats and phases](missed-stops.md), direct links, priorities, and [routing small clients](small-clients.md). A shorter beat costs packets that a full machine cannot pay for. |
+| A million on 126, and 500,000 on 63 | The same waits, on machines that are full at 1.6 cores. A payment takes 85 to 95 µs. | 18 µs | [Batches](whole-batches.md), team leaders and credit. Signatures and the tunnel remain. |
+| Two million on 250 | Leaders' packets, [as below](#70-teams). We did not run it again. | about 17 million, at 18 µs | The grid of teams. |
+| A zone is cut off | The slowest payment, 2.1 s, is near its aim. The p99 cannot come back to 100 ms, since it is 150 before the cut. | | [Quicker failover](quicker-failover.md). |
+| Zones 25 ms apart | Replication with marks takes 110 ms of the typical 244, and hops 80. At 500,000 the machines are also full, so one run fell behind. | 100 ms: two writes of two round trips | [A leader zone](leader-zone.md), and [overlapping marks](overlapping-marks.md). |
+| Overload | Goodput holds. The clients' backlog of 3.6 million has to be served, at 350,000 a second beyond the load. | 10 s | [Credit](credit.md). |
+
+We infer, and have not shown, that 100 ms needs fewer hops for each payment or machines with more cores. Less CPU alone would not do it.
+
+### What the operations showed
+
+- **A repair was undone and begun again** nine times, mostly onto the same node, and took two minutes longer than it needed to. HEAL_LINK
+- **After every process was killed, 36 shards waited four minutes for one witness.** Both stores told it that the copy of its marks did not exist, so it could not rule out an old disk, and waited as it should. Then it found a copy and went on.
+  We guess that it was killed while replacing both, and that MinIO hid each half-replaced object until it had healed it. We did not trace that.
+- **The stores answered 429** during the drain and after the restart, when many new leaders [list every stream](../open-bugs/cold-start-lists-every-stream.md).
+- **Disks of 24 GB were tight.** The log took up to 7.6 GB, and the reserve 10. The sizing table now says 30.
+- **A restart takes 23 s even with 17 million coins,** most of it in replaying the log. A second fault in that team meanwhile stops its shards.
+- We spoiled the closing check of `tollgate-chaos` by killing the cluster during it. It looks up acks at the run's own rate, so it takes as long as the run.
+- We formed MinIO with no parity at first, and it never started.
+
+RESTORE_SECTION
+## On noisier hosts
+
+These are two windows of 30 s of `gateways` at 500,000 a second on the full ledger, at e707171a. Each is the better of its kind. The p99 was 864 and 389 ms with every zone up, and 893, 618 and 12,714 with a zone down.
 
 | | every zone up | a zone killed after 5 s | the limit |
 | --- | --- | --- | --- |
@@ -45,7 +102,7 @@ Cells give the median machine and the last.
 
 Many changes came between the two builds, and the hosts differed, so we cannot say what each gained here. The first run also had four times the shards.
 
-### What stands in the way now
+### What stood in the way then
 
 1. **A starved team with a zone down.** Its nodes should give up all their clients first. Moving its shards takes a minute, and starvation moves about as quickly.
 2. **The commit's hops** are a third of the typical payment: six trips through the grid, each of which may miss its stop ([missed stops](missed-stops.md)).
@@ -64,7 +121,7 @@ Many changes came between the two builds, and the hosts differed, so we cannot s
 
 231 machines accepted 1.86 million a second of two million, or 26,600 for each team, where 36 teams accepted 27,000. So the rate that is carried grew with the machines, but [the waits are long](../../docs/performance.md#231-small-machines).
 Leaders filled first, at 1.40 busy cores and 3,400 packets a second. At a million, the ten load machines that kept within 100 ms of their plans had a p99 of 224 to 255 ms.
-At two million, 240,433 requests were told `ledger_full`, though no machine was near its memory. The stores were behind, and we have not found which limit that was.
+At two million, 240,433 requests were told `ledger_full`, though no machine was near its memory. The stores were behind, and by elimination [the spools' pages were waiting for the disk](../fixed-bugs/slow-disk-called-full.md).
 
 ### A restore of the full ledger did not finish
 
@@ -150,7 +207,7 @@ Each cell is one run of `retail` with two real stores, as p50 / p99 in ms, and �
 | the same, 400,000 | deabbc1e: 88 / 317, 117 | 86 / 408, 98; with one shard for each team, 68 / 324, 94 |
 | the same, 500,000 | deabbc1e: 98 / 696, 103 | 52790ed1, **with credit:** 83 / 279, 89 |
 
-In the row of 400,000, a starved load machine raised every cell. The other three had 80 / 260, 72 / 220 and 61 / 177. [The performance page](../../docs/performance.md#63-small-machines) has the finished build's turns.
+In the row of 400,000, a starved load machine raised every cell. The other three had 80 / 260, 72 / 220 and 61 / 177. In [three turns](../../results/machines/team-leaders.csv) on very noisy hosts, c4d8812d then had a p99 of 385, 2,769 and 4,784 ms at 500,000 a second, where deabbc1e accepted only 325,000 to 342,000.
 
 The grid of 18 teams with its beat of 9 ms (c4d8812d) then took turns with direct links at 7 ms (0d39af9c), at 420,000 a second. The grid had 108 / 502, 141 / 770 and 112 / 528, and the links 95 / 428, 97 / 774 and 146 / 893.
 Neither is clearly quicker. The grid stays, since its leaders sent 2,500 packets a second and not 4,150, and a payment took 97 µs and not 101.
@@ -197,5 +254,5 @@ We wrote each down before borrowing its cluster.
 11. Can that ledger be restored from its archive alone within 30 minutes? We asked this on the machines of question 10, and wrote it down afterwards.
 12. Does the grid of 70 teams carry twice what 36 do, and what fills first?
 13. On 63 machines, three times each: what do 500,000 a second, a zone that is cut off and returns, a dead or frozen node, distant zones, a slow tenth and twice the capacity cost?
-14. How does the rate that is carried grow from 63 machines to about 250, with stores that keep up and more load machines?
+14. How does the rate that is carried grow from 63 machines to about 250, with stores that keep up and more load machines? We did not run this, and spent the time on the next.
 15. On the full ledger, three times each and long enough for checkpoints: the headline and the million. At half load, with clients recorded: a lost machine, growing and draining, and every process killed. Then a restore.
