@@ -54,7 +54,7 @@ We infer, and have not shown, that 100 ms needs fewer hops for each payment or m
 
 ### What the operations showed
 
-- **A repair was undone and begun again** nine times, mostly onto the same node, and took two minutes longer than it needed to. HEAL_LINK
+- **A repair was undone and begun again** nine times, mostly onto the same node, and took two minutes longer than it needed to. [That is fixed](../fixed-bugs/repair-undone-at-a-peak.md), but has not run there again.
 - **After every process was killed, 36 shards waited four minutes for one witness.** Both stores told it that the copy of its marks did not exist, so it could not rule out an old disk, and waited as it should. Then it found a copy and went on.
   We guess that it was killed while replacing both, and that MinIO hid each half-replaced object until it had healed it. We did not trace that.
 - **The stores answered 429** during the drain and after the restart, when many new leaders [list every stream](../open-bugs/cold-start-lists-every-stream.md).
