@@ -38,11 +38,11 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | Beside a node with a narrow link, on a starved machine, a payment can wait past 10 s. | [entry](decisions/ci-time.md#the-first-whole-run) |
 | On the full ledger, spools that drained at full speed lowered goodput. They now yield to a busy lane, which is not measured. | [entry](decisions/where-the-time-goes.md#its-other-windows) |
 | A disk that is too slow for spilling spools has clients wait 5 s, as a full one does. | [entry](fixed-bugs/slow-disk-called-full.md) |
+| A restore of the full ledger takes far more than 30 minutes, and its workers can swamp the stores with reads. | [entry](decisions/where-the-time-goes.md#the-second-restore) |
 | With a zone down, a team whose two nodes are both starved keeps its shards. | [entry](decisions/where-the-time-goes.md#on-noisier-hosts) |
 | If every process is killed and both stores then hide one witness's copy of its marks, the shards of that trio wait. This once took four minutes. | [entry](decisions/where-the-time-goes.md#what-the-operations-showed) |
 | Haste did not begin on one idle machine, so p99 at 5,000 a second was 18 ms and not 10. | [entry](decisions/haste.md) |
 | An index that offers one part of a payout in successive answers gets it paid each time. A frozen payer's transfer seldom names the freeze. | [entry](decisions/breaking-freezes.md) |
-| The directory's model charges a learner no memory, so its tests cannot see a node that a half-loaded snapshot fills. | [entry](decisions/checking-annexes.md#the-changed-tests) |
 | `team-leaders` fails when its nine nodes share one core at 3,000 payments a second. `zone-at-peak` has too few teams for a grid. | [entry](decisions/losing-a-zone-of-teams.md) |
 | The attack `slow-leader` missed its limit in 42 of 200 seeds, none of them among the tests' eight. The limit leaves out the witnesses' marks. | [entry](decisions/one-leader-for-a-team.md#the-attack-slow-leader) |
 | Where nodes share the leading, one that was only cut off takes clients while it catches up. | [entry](decisions/catching-up.md) |

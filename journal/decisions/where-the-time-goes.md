@@ -63,7 +63,20 @@ We infer, and have not shown, that 100 ms needs fewer hops for each payment or m
 - We spoiled the closing check of `tollgate-chaos` by killing the cluster during it. It looks up acks at the run's own rate, so it takes as long as the run.
 - We formed MinIO with no parity at first, and it never started.
 
-RESTORE_SECTION
+### The second restore
+
+We ran `restore plan --retire --workers 109` with the profile-guided build of ffe82904, which has [the first restore's fixes](restore-at-scale.md), and with no export. **Its first check ended after 22.5 minutes, having counted 4,582,423,462 coins as the audit had.**
+We stopped it just after it had retired the witnesses. `found` counts again and the nodes then load, so all of it would have taken about an hour, against the aim of 30 minutes.
+
+| step | minutes | why |
+| --- | --- | --- |
+| Following the streams, and reading beyond the cut | 4.0 | The command does this alone. |
+| Sorting the spends | 8.2 | The workers that we looked at took 3. We had left one of them out, and the command waited 7 minutes before it began that share. |
+| Sealed IDs, and beyond the cut again | 0.7 | |
+| Counting | 9.6 | The stores refused requests with 429, and the workers logged 11,136 failed reads, mostly of the sorted spends as far as we looked. We had limited each store's machine to 2,000 open requests. |
+
+The archive had about 370 GB. One reading of it took the workers 3 minutes, so six readings would fit in 30 only if nothing else took time. Next we would bound a worker's open reads, begin a missing worker's share once the others are done, and let `found` use the plan's count. An export would spare the sorting.
+
 ## On noisier hosts
 
 These are two windows of 30 s of `gateways` at 500,000 a second on the full ledger, at e707171a. Each is the better of its kind. The p99 was 864 and 389 ms with every zone up, and 893, 618 and 12,714 with a zone down.
