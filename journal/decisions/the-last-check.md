@@ -3,8 +3,8 @@
 Subject: Testing
 
 - **Decision:** A model that wrote none of the code listed what the brief and the manual promise. It recorded what clients sent and got back while real processes failed under load, and checked each record against that list. All verdicts here are model-labelled.
-- **Status:** Four passes, the last on the round's final code, 93351852. **No answer was wrong, and no loss was hidden.** The one loss within the fault model was known, and is fixed. Two of the seven schedules that deabbc1e failed still miss the 10 s.
-- **Key figure:** On the final code, 36 schedules of 36 kept every promise, with 23.7 million requests and 3.0 million accepted payments. They have every kind of fault, but leave out those that [still failed](#every-failure) just before.
+- **Status:** Four passes, the last on 93351852, and two short ones after [two later fixes](#after-two-later-fixes). **No answer was wrong, and no loss was hidden.** The one loss within the fault model was known, and is fixed. Two of the seven schedules that deabbc1e failed still miss the 10 s.
+- **Key figure:** On 93351852, 36 schedules of 36 kept every promise, with 23.7 million requests and 3.0 million accepted payments. They have every kind of fault, but leave out those that [still failed](#every-failure) just before.
 
 ## The promises, and what judged them
 
@@ -54,7 +54,7 @@ Six runs salvaged only one zone, or damaged the second zone's checkpoints. Three
 | `clock-all-ahead`, `clock-two-ahead`, `clock-skew` | 8 refused read-backs in all, and 39 late refusals in the last. | kept | Probably starvation. `clock-one` passed. |
 | `day-power-store-2` | P7, P10, P13. Acks came in time, but the backlog took up to 47 s. | kept | Probably starvation. |
 | `day-power-store-3` | P7, P13. Acks came 11.1 s after the start of `give-up-store`. | kept, in 5.1 s | The command waited twice for its token to be confirmed. 07d6d9e8 makes one request. |
-| `annex-leader-lost` | P13. 11 shards stopped, one for over 64 s, and three nodes were not ready after 90 s. | not run | Leaders came and went on the one narrow link that was left. Not traced. A second run, at half the load average, kept every promise, and so did one on the final code. That does not clear the first. |
+| `annex-leader-lost` | P13. 11 shards stopped, one for over 64 s, and three nodes were not ready after 90 s. | not run | Leaders came and went on the one narrow link that was left. Not traced. A second run, at half the load average, kept every promise, and so did one on 93351852. That does not clear the first. |
 | `heal-full` | P10. `ledger_full` for 25 s. | not run | P19 allows that, until the node has shed its replicas. |
 | `rebuild-faults` | P7, P12. Nothing more was archived. | not run | [Dead nodes of the panel](../open-bugs/dead-panel-nodes.md). The steps for a rebuild did not say to remove the lost nodes, and now do. |
 | The same, with `node remove` | P13. The archive caught up, but three of four commands did not succeed. | not run | Our schedule repeated the first, while the manual says to remove the other silent nodes too. |
@@ -75,9 +75,18 @@ Our own tests had the waits, but no limit of time. [`resuming.rs`](../../crates/
   That is a real gap, which the manual states: without witnesses, two disks of three may leave a new shard's last acks `unproved`. It has no test that is expected to fail, so it is among [the untested faults](../untested.md).
 - **`rolling-upgrade`** also takes deabbc1e's words for refusing newer data. It is as strict, since it still demands a failing exit and an exact message.
 
+## After two later fixes
+
+Somebody who wrote neither fix ran these with the same checker, once each.
+
+| build | schedules | result |
+| --- | --- | --- |
+| cf602c90, [on undone repairs](../fixed-bugs/repair-undone-at-a-peak.md) | `heal-stuck`, `heal-hung`, `heal-full`, `moves`, `empty-disk`, `partner-down`, `snapshot`, `splits`, `old-after-move` | Eight kept every promise. `heal-full` broke P10 with `ledger_full`, as before. |
+| 5393d201, [on chains](../fixed-bugs/quiet-claims-slow-a-chain.md) | `validators`, `crashes`, `partitions`, `power`, `splits`, `expiry` | All kept every promise. So did the simulator's seeds 5,000,000 to 5,001,999. |
+
 ## What was not covered
 
-- `big-snapshot`, `overload-links`, `slow-400` and `rebuild-annex` did not run on the final code. Nothing after 72c33f1a was meant to mend them.
+- `big-snapshot`, `overload-links`, `slow-400` and `rebuild-annex` did not run on 93351852. Nothing after 72c33f1a was meant to mend them.
 - These schedules ran on no build: `old-majority`, `others-go-on`, `overload`, `quiet`, `w-trios`.
 - Rates above a few thousand a second, separate machines and a real S3. So nothing here tests the steering of clients from starved nodes for speed, or a restore from slow stores.
 - A node whose memory is full, an annex that is full or very large, and salvage after a move.
