@@ -6,7 +6,7 @@ use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED, doubt_a
 use tollgate_topology::{GroupId, Now};
 
 use crate::{
-    Alarm, AlarmKind, CommandError, DiskUsage, NodeState, NodeStatus, ShardStatus,
+    Alarm, AlarmKind, CommandError, NodeState, NodeStatus, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     giving_up::groups_at_stake,
     room::{Fill, Resource, Rooms, Shortfall},
@@ -101,9 +101,6 @@ fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
 
 /// One for each zone that cannot rebuild the replicas of a node that has left, or of one that may die next.
 fn of_room(cluster: &ClusterModel) -> Vec<Alarm> {
-    if !cluster.view.format.uses(DiskUsage::FORMAT) {
-        return Vec::new();
-    }
     let (hosts, (rooms, stuck)) = (&cluster.hosts, Rooms::foreseen(cluster));
     let mut held = hosts.each(Vec::new());
     cluster.groups.iter().for_each(|group| group.members().for_each(|node| held[node].push(group)));

@@ -7,7 +7,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
-    CommandError, DirectoryCommand, DiskUsage, NodeLifecycle, NodeProfile, NodeRecord, View, client_of,
+    CommandError, DirectoryCommand, NodeLifecycle, NodeProfile, NodeRecord, View, client_of,
     cluster::{ClusterModel, ShardHost},
     giving_up::groups_at_stake,
     monitor::ClusterMonitor,
@@ -240,11 +240,7 @@ fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), Command
         Some(Shortfall { resource: Resource::Memory, bytes, .. }) => {
             Err(CommandError::TooLittleMemory { missing_bytes: bytes })
         }
-        Some(Shortfall { bytes, .. }) if cluster.view.format.uses(DiskUsage::FORMAT) => {
-            Err(CommandError::TooLittleDisk { missing_bytes: bytes })
-        }
-        // Format 26 has no such refusal. The drain waits for room.
-        Some(_) => Ok(()),
+        Some(Shortfall { bytes, .. }) => Err(CommandError::TooLittleDisk { missing_bytes: bytes }),
     }
 }
 

@@ -55,8 +55,6 @@ pub struct DiskUsage {
 }
 
 impl DiskUsage {
-    pub(crate) const FORMAT: u16 = 27;
-
     /// What the reserve gains for each byte of a checkpoint, even an unfinished one. A fixed reserve gains nothing, and a replica
     /// then needs just two checkpoints.
     pub(crate) fn reserve_per_checkpoint_byte(&self) -> u64 {

@@ -58,8 +58,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub const LEADER_ZONE_FORMAT: u16 = 27;
-
     /// The `leader_zone`, if none of these nodes could lead there.
     pub fn unknown_zone(&self, nodes: &[NodeRecord]) -> Option<&str> {
         let mut hosts = nodes

@@ -19,8 +19,6 @@ use crate::{
 /// and few enough to dial at every start.
 const NON_MEMBERS: usize = 6;
 
-/// Nodes of an earlier format do not keep their teams' leaders together.
-const TEAM_LEADERS_FORMAT: u16 = 27;
 /// With fewer teams, a node has few links anyway, and most of the machines would lead nothing.
 const FEWEST_TEAMS_WITH_LEADERS: usize = 3;
 
@@ -184,7 +182,6 @@ impl View {
                 && node.profile.role.hosts_shards()
         };
         (replication, lanes) == (3, 1)
-            && self.format.uses(TEAM_LEADERS_FORMAT)
             && self.nodes.iter().filter(counts).count() >= 3 * FEWEST_TEAMS_WITH_LEADERS
     }
 

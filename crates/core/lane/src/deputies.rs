@@ -15,8 +15,6 @@ use tollgate_ledger::{SpoolCut, Upload, UploadOutcome};
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId, Now};
 
-/// The first format with deputies.
-pub(crate) const DEPUTY_FORMAT: u16 = 27;
 /// A follower learns that the cut is committed only with the next entry or heartbeat.
 const CUT_APPLIED_WITHIN: Duration = Duration::from_millis(500);
 /// After this long, a leader waits only for a deputy that keeps up with the log.

@@ -27,8 +27,8 @@ pub use frozen::FrozenOwners;
 pub use offers::{Granted, MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{CoinQuota, OfferStats, ShardStats, StaleTicket, VoterClocks, write_time};
 pub use protocol::{
-    FreezeProgress, FreezeStep, Grant, Obstacle, Op, QUIET_FORMAT, Read, Requester, ShardReply, ShardRequest,
-    Tally, Ticket, Waiting, Write,
+    FreezeProgress, FreezeStep, Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally,
+    Ticket, Waiting, Write,
 };
 pub use requests::{RequestCopier, RequestView, RequestViews, RequestWriter, Requests};
 pub use sealer::{SealPart, SealTuning};

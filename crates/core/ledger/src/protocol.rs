@@ -332,9 +332,6 @@ pub struct Waiting {
     pub is_quiet: bool,
 }
 
-/// The first format in which a write may be [quiet](Waiting::is_quiet).
-pub const QUIET_FORMAT: u16 = 27;
-
 /// The golden bytes of earlier formats are compared by this text, so it names a newer field only if that is set.
 impl fmt::Debug for Waiting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

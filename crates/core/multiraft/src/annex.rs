@@ -22,7 +22,6 @@ use crate::hashes::{HashedPosition, Stamp, hashed_position};
 use crate::io::LogWriter;
 use crate::saved::{SavedAnnex, SavedGroup};
 
-pub(crate) const ANNEX_FORMAT: u16 = 27;
 const LOAD_BYTES: usize = 1 << 20;
 
 /// It has at least one entry.

@@ -7,8 +7,6 @@
 use crate::disk::Entry;
 use crate::hashes::Stamp;
 
-/// The first format in which payments and entries travel with checksums.
-pub const CHECKSUM_FORMAT: u16 = 27;
 /// In an entry's context, it follows the stamp and precedes the checksum. No group entry begins with this byte.
 const CHECKSUMMED: u8 = u8::MAX - 1;
 

@@ -14,9 +14,7 @@ use serde::{Deserialize, Serialize};
 /// The newest format of this build, with which it founds a cluster. The archive and payments have versions of their own.
 ///
 /// Once a release has this format, no type in it may change. CONTRIBUTING.md says how to begin the next.
-pub const FORMAT: u16 = 27;
-/// From this format on, payments may be of version 2, and assets may be registered.
-pub const ASSETS_FORMAT: u16 = 27;
+pub const FORMAT: u16 = 28;
 
 /// The formats that a build, or a process, can work in. Both ends count.
 #[derive(
@@ -69,10 +67,10 @@ impl ClusterFormat {
         self.in_use >= format
     }
 
-    /// The format in which this build works on what a cluster has stored. It reads format 25, but goes on in 26. So a process
-    /// that opens such a disk must first save this there, which shuts out the builds that lack 26.
+    /// The format in which this build works on what a cluster has stored. It reads formats 25 and 26, but goes on in 27. So a
+    /// process that opens such a disk must first save this there, which shuts out the builds that lack 27.
     pub fn as_opened(self) -> Self {
-        if self.in_use == 25 { self.merge(Self::at(26)) } else { self }
+        if matches!(self.in_use, 25 | 26) { self.merge(Self::at(27)) } else { self }
     }
 
     /// Adds a step, which may be late or repeated.

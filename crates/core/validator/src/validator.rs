@@ -83,7 +83,6 @@ pub struct Validator {
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
     next_renewal: Now,
-    may_be_quiet: bool,
     archive_queries: ArchiveQueries,
     pub output: ValidatorOutput,
 }
@@ -113,15 +112,9 @@ impl Validator {
             commit_order: CommitOrder::new(),
             tickets,
             next_renewal: now,
-            may_be_quiet: false,
             archive_queries: ArchiveQueries::default(),
             output,
         }
-    }
-
-    /// Tells it whether every node knows [quiet](tollgate_ledger::Waiting::is_quiet) writes.
-    pub fn allow_quiet_writes(&mut self, is_allowed: bool) {
-        self.may_be_quiet = is_allowed;
     }
 
     /// Starts a request. Exactly one response with this tag follows, by its deadline.
@@ -167,9 +160,8 @@ impl Validator {
         let is_cautious = self.caution.is_due(now, self.shard_client.last_very_slow_write);
         // A limit on a shard follows its replies, so while there is one they must all come.
         // A link's children wait for its grants. Without those they would wait until it is accepted.
-        let is_quiet = self.may_be_quiet
-            && !self.shard_client.limits_a_shard_of(&payment)
-            && !self.commit_order.is_in_a_chain(&payment.id());
+        let is_quiet =
+            !self.shard_client.limits_a_shard_of(&payment) && !self.commit_order.is_in_a_chain(&payment.id());
         match outcome {
             Ok(()) => self.start(now, Some((tag, at)), client, |it| {
                 it.is_quiet = is_quiet;
@@ -704,7 +696,6 @@ mod tests {
         let chain = Vec::from_iter(std::iter::successors(Some(first), |it| Some(link(it.spend(0)))).take(40));
 
         let mut validator = beside_two_shards();
-        validator.allow_quiet_writes(true);
         let claims = Vec::from_iter(chain[..30].iter().map(|link| claim_of(&mut validator, link)));
         let grant = ShardReply::Claimed { watermark: Timestamp::ZERO };
         let grants = claims[1..].iter().map(|claim| (claim.call, grant)).collect();

@@ -52,10 +52,6 @@ pub struct Overlap {
     pub is_open: bool,
 }
 
-impl Overlap {
-    pub const FORMAT: u16 = 27;
-}
-
 /// All that a lane has for one witness at the end of a turn. The lane itself repeats what is not answered.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MarkRequest {

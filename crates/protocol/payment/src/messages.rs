@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Input, Output, Payment, PaymentId};
+use crate::{Input, Output, PaymentId};
 
 /// `P` is the form of the payment: raw bytes on arrival, and a checked `Payment` after validation.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -35,18 +35,6 @@ impl<P> ClientRequest<P> {
             Self::Submit(_) => ClientResponse::Submit(Verdict::Retry(retry)),
             Self::Status(_) => ClientResponse::Status(PaymentStatus::Unavailable(retry)),
             Self::Coin(_) => ClientResponse::Coin(CoinStatus::Unavailable(retry)),
-        }
-    }
-}
-
-impl ClientRequest<Payment> {
-    /// Whether it names a transfer key, or an asset other than the founding one.
-    #[inline]
-    pub fn needs_version_2(&self) -> bool {
-        match self {
-            Self::Submit(payment) => payment.version() > 1,
-            Self::Coin(coin) => !coin.asset.is_founding(),
-            Self::Status(_) => false,
         }
     }
 }

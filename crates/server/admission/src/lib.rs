@@ -25,8 +25,6 @@ pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;
 pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker, StreamRun};
-pub use signed::{
-    Audience, Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, SIGNERS_FORMAT, SignedToken, Verifier, signer_of,
-};
+pub use signed::{Audience, Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, SignedToken, Verifier, signer_of};
 pub use stream::AdmittedStream;
 pub use tollgate_flow::{Busyness, Closures};

@@ -17,8 +17,6 @@ use tollgate_api::{Denied, Scope};
 use tollgate_directory::Credential;
 use tollgate_payment::{Address, LedgerId, PublicKey, SecretKey};
 
-/// Nodes of an earlier format cannot read a signer's credential.
-pub const SIGNERS_FORMAT: u16 = 27;
 /// The longest that a token may have left to live.
 pub const MAX_SIGNED_LIFE_S: u64 = 3600;
 /// The most owners that a token may name.

@@ -180,7 +180,7 @@ impl Tollgate for Grpc {
     async fn get_ledger(&self, request: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
         self.payer_or_reader(&request)?;
         let assets = Vec::from_iter(self.service.assets().into_iter().map(v1::AssetInfo::from));
-        let (current_issuer, max_version) = (assets[0].issuer.clone(), self.service.max_version().into());
+        let (current_issuer, max_version) = (assets[0].issuer.clone(), tollgate_payment::MAX_VERSION.into());
         Ok(Response::new(v1::LedgerInfo {
             current_issuer,
             assets,

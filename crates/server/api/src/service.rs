@@ -59,11 +59,6 @@ pub trait Service: Send + Sync + 'static {
         vec![AssetInfo::founding(self.ledger().issuer)]
     }
 
-    /// The latest version of payments that the cluster takes.
-    fn max_version(&self) -> u8 {
-        tollgate_payment::MAX_VERSION
-    }
-
     /// Who leads each range, and the teams in their grid.
     fn leaders(&self) -> crate::Leaders {
         Default::default()

@@ -137,7 +137,7 @@ pub(crate) async fn ask_witnesses(
 /// It fails if as many votes miss these files as find them, since either side of a tie may have the clones. If no witness can tell,
 /// the last check stands.
 pub(crate) async fn read_back(archiver: &Archiver, written: Written) -> Result<(), Error> {
-    if archiver.archive.discards() || !archiver.view.borrow().format.uses(27) {
+    if archiver.archive.discards() {
         return Ok(());
     }
     let any = archiver.archive.stores.any().ok_or(Error::Untrusted)?;

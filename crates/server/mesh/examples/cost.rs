@@ -25,7 +25,7 @@ use tollgate_mesh::{
 };
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Identity};
-use tollgate_topology::{ClusterFormat, FORMAT, NodeId, Teams};
+use tollgate_topology::{NodeId, Teams};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -137,7 +137,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     for (own, node) in (0..).zip(nodes.clone()) {
         node.mesh.wait().set_addresses(peer_table.clone());
-        node.mesh.wait().set_teams(Teams::new(&[], (1..=args.nodes).map(NodeId)), ClusterFormat::at(FORMAT));
+        node.mesh.wait().set_teams(Teams::new(&[], (1..=args.nodes).map(NodeId)));
         thread::spawn(move || node.send_for_ever(own, args));
     }
 

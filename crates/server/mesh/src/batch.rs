@@ -98,7 +98,7 @@ impl<'a> SendBatch<'a> {
         if options.may_relay {
             self.count_load(to);
             if self.hub.uses_relays(&self.peer_table) || self.peer(to).is_none() {
-                header.relays_left = if self.peer_table.has_long_paths { MOST_RELAYS } else { 1 };
+                header.relays_left = MOST_RELAYS;
                 hop = self.choose_relay(header, header.from).unwrap_or(to);
             }
         }
@@ -136,7 +136,7 @@ impl<'a> SendBatch<'a> {
     }
 
     fn refuse(&mut self, previous: NodeId, to: NodeId) {
-        if self.peer_table.has_long_paths && !self.refused.contains(&(previous, to)) {
+        if !self.refused.contains(&(previous, to)) {
             self.refused.push((previous, to));
             let header = FrameHeader::signal(FrameKind::NoWay, self.hub.config.node, previous);
             self.push(previous, header, (Class::Request, LinkTraffic::Probes), |it| {
@@ -154,10 +154,6 @@ impl<'a> SendBatch<'a> {
 
     pub(crate) fn peer(&self, node: NodeId) -> Option<&Peer> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
-    }
-
-    pub(crate) fn has_long_paths(&self) -> bool {
-        self.peer_table.has_long_paths
     }
 
     /// Chooses the next relay of a frame, from the first stage that works. Of two corners it takes the first, unless that is clearly
@@ -238,7 +234,7 @@ impl<'a> SendBatch<'a> {
     fn seek_successor(&mut self, hub: NodeId) {
         let (table, me) = (self.peer_table.clone(), self.hub.config.node);
         let team = table.teams.team_of(hub).filter(|it| it.leader == hub && !it.followers.contains(&me));
-        for &follower in team.filter(|_| table.has_long_paths).into_iter().flat_map(|it| &it.followers) {
+        for &follower in team.into_iter().flat_map(|it| &it.followers) {
             self.probe_hop(follower, Class::Request);
         }
     }

@@ -70,8 +70,6 @@ pub struct PeerTable {
     teams_of_view: Arc<Teams>,
     /// The leader that most of this node's own replicas follow.
     own_hub: Option<NodeId>,
-    /// Format 27 is in use. Before that a frame passes at most one relay, and no relay refuses one.
-    pub has_long_paths: bool,
 }
 
 impl PeerTable {
@@ -155,11 +153,11 @@ impl Hub {
         self.pacer.lock().keep_to(now, beat.map(|it| self.clock.timetable(it)));
     }
 
-    pub fn set_teams(&self, teams: Teams, has_long_paths: bool) {
+    pub fn set_teams(&self, teams: Teams) {
         let teams =
             Arc::new(if self.config.tuning.routing == MeshRouting::Grid { teams.squared() } else { teams });
         let mut current = self.peer_table.lock();
-        if (&current.teams_of_view, current.has_long_paths) != (&teams, has_long_paths) {
+        if current.teams_of_view != teams {
             let table = Arc::make_mut(&mut current);
             // A view that brings news of one team may still name the dead leader of another.
             let mut known = Teams::clone(&teams);
@@ -172,7 +170,7 @@ impl Hub {
                     .into_iter()
                     .for_each(|it| known.promote(hub, it));
             }
-            (table.teams_of_view, table.teams, table.has_long_paths) = (teams, known.into(), has_long_paths);
+            (table.teams_of_view, table.teams) = (teams, known.into());
             self.seat_own_hub(table);
         }
     }
@@ -316,7 +314,7 @@ impl Hub {
         let (table, condition) = (self.peer_table(), *self.condition.lock());
         let team = TeamWord { hub: table.own_hub, is_busy: self.load.is_busy() };
         let clock_us = self.clock.reading_us(self.now());
-        let trailer = Trailer { condition, clock_us, team: table.has_long_paths.then_some(team) };
+        let trailer = Trailer { condition, clock_us, team: Some(team) };
         FrameHeader::signal(FrameKind::Heard, self.config.node, to)
             .append(&mut frames, |it| trailer.append(it));
         link.write(&frames);

@@ -62,7 +62,7 @@ pub use round_trips::LinkFault;
 pub use stats::MeshStats;
 use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
-use tollgate_topology::{ClusterFormat, Membership, NodeId, Slowness, Teams};
+use tollgate_topology::{Membership, NodeId, Slowness, Teams};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MeshMessage {
@@ -127,8 +127,8 @@ impl Mesh {
     }
 
     /// Replaces the teams, by which requests are routed. Until the first call they all go directly.
-    pub fn set_teams(&self, teams: Teams, format: ClusterFormat) {
-        self.hub.set_teams(teams, format.uses(27));
+    pub fn set_teams(&self, teams: Teams) {
+        self.hub.set_teams(teams);
     }
 
     /// Names the leader of this node's own shards. That overrides the teams, here and at every node that hears from this one.

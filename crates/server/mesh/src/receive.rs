@@ -126,7 +126,7 @@ fn sort(
                     payload: burst.slice(payload),
                 });
             }
-            (FrameKind::Probe, Some(writer)) if from == peer || !batch.has_long_paths() => {
+            (FrameKind::Probe, Some(writer)) if from == peer => {
                 if !payload.is_empty() {
                     writer.round_trips.lock().hear_complaint(hub.now());
                 }

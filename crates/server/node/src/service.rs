@@ -19,7 +19,7 @@ use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{
     Appointment, AssetInfo, ClientRequest, Expiry, Ledger, PaymentId, PublicKey, Retry, RetryReason,
 };
-use tollgate_topology::{ASSETS_FORMAT, ClientId, FeedShare, Scope, Scopes};
+use tollgate_topology::{ClientId, FeedShare, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
@@ -131,10 +131,6 @@ impl Service for PublicService {
         let view = self.view.borrow().clone();
         let begun = view.rotations.all.iter().filter(|it| it.since_us.is_some());
         Appointment::of_each_asset(&self.ledger, begun).iter().map(Appointment::info).collect()
-    }
-
-    fn max_version(&self) -> u8 {
-        if self.view.borrow().format.uses(ASSETS_FORMAT) { 2 } else { 1 }
     }
 
     fn leaders(&self) -> tollgate_api::Leaders {

@@ -152,8 +152,7 @@ impl ViewFollower {
         }
         view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
-        self.mesh
-            .set_teams(Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id)), view.format);
+        self.mesh.set_teams(Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id)));
         let zone = view.node(self.id).map(|it| &it.profile.zone);
         self.mesh
             .set_other_zones(view.nodes.iter().filter(|it| Some(&it.profile.zone) != zone).map(|it| it.id));

@@ -14,7 +14,6 @@ use tollgate_payment::{
     Address, Asset, FreezeOrder, InvalidOrder, MAX_FROZEN, OrderRecord, RetryReason, SignedOrder,
 };
 
-use crate::issuers::check_format;
 use crate::operator::Operator;
 use crate::routes::{JsonParam, Param, Result, ThisNode, give, param, read, refused};
 
@@ -58,7 +57,6 @@ pub async fn submit(
     signed: JsonParam<SignedOrder>,
 ) -> Result {
     let (Patience { wait }, signed) = (query(patience)?, read(signed)?);
-    check_format(&node)?;
     let signer = signed.signer(&node.ledger.id).map_err(|why| {
         let code = if why == InvalidOrder::Signature { "bad_signature" } else { "bad_order" };
         ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, code, format!("the order is refused: {why}"))
@@ -129,7 +127,6 @@ pub async fn owner(
 ) -> Result<Json<OwnerState>> {
     let Address(owner) = Address::parse_or_key(&param(owner)?).map_err(ApiError::bad_request)?;
     let InAsset { asset } = query(asset)?;
-    check_format(&node)?;
     let silent = || unavailable(RetryReason::NoMajority.code(), RetryReason::NoMajority);
     Ok(Json(OwnerState { is_frozen: node.lanes.is_frozen(owner, asset).await.ok_or_else(silent)? }))
 }

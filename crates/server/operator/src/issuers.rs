@@ -5,8 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tollgate_admin_api::Issuers;
 use tollgate_api::ApiError;
-use tollgate_payment::{InvalidRotation, RetryReason, Rotation};
-use tollgate_topology::ASSETS_FORMAT;
+use tollgate_payment::{InvalidRotation, Rotation};
 
 use crate::operator::Operator;
 
@@ -33,9 +32,6 @@ pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
     let Some(earlier) = known.get(..rotation.appointment.number.saturating_sub(1) as usize) else {
         return Err(unfinished("this node has not heard of the rotation before that one"));
     };
-    if rotation.appointment.charter.is_some() {
-        check_format(node)?;
-    }
     // Only a new ledger's first rotation comes with its time.
     Rotation { since_us: None, ..rotation.clone() }.check(&node.ledger, earlier).map_err(|why| {
         let is_forged =
@@ -43,12 +39,6 @@ pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
         let code = if is_forged { "bad_signature" } else { "bad_rotation" };
         ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, code, format!("the rotation is refused: {why}"))
     })
-}
-
-/// Assets and freezes need format 27.
-pub fn check_format(node: &Operator) -> Result<(), ApiError> {
-    let (is_raised, reason) = (node.view.borrow().format.uses(ASSETS_FORMAT), RetryReason::NotUpgraded);
-    is_raised.then_some(()).ok_or_else(|| ApiError::new(StatusCode::CONFLICT, reason.code(), reason))
 }
 
 pub async fn await_end(node: &Operator, number: u32) -> Result<(), ApiError> {

@@ -14,7 +14,7 @@ use tollgate_admin_api::{
     Issuers, LostNodes, NodeStats, PROOF_HEADER, RaiseSchedule, Removed, RollCall, Signer, Statement,
     WitnessList,
 };
-use tollgate_admission::{SIGNERS_FORMAT, check_name, new_dated_token};
+use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
@@ -211,9 +211,6 @@ async fn audit(node: ThisNode) -> Json<Audit> {
 async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Settings>) -> Result {
     let (settings, view) = (read(settings)?, node.view.borrow().clone());
     let refuse = |why: String| Err(ApiError::bad_request(why).at_field("leader_zone"));
-    if settings.leader_zone.is_some() && !view.format.uses(Settings::LEADER_ZONE_FORMAT) {
-        return refuse("leader_zone needs format 27; run `tollgate upgrade` first".into());
-    }
     if let Some(zone) =
         settings.unknown_zone(&view.nodes).filter(|_| settings.leader_zone != view.settings.leader_zone)
     {
@@ -384,10 +381,6 @@ async fn register(node: ThisNode, headers: HeaderMap, signer: JsonParam<Signer>)
     }
     if key.is_weak() {
         return Err(ApiError::bad_request("anybody can sign for this key").at_field("key"));
-    }
-    if !node.view.borrow().format.uses(SIGNERS_FORMAT) {
-        let why = "signers need format 27: finish the upgrade first";
-        return Err(ApiError::new(StatusCode::CONFLICT, "refused", why));
     }
     credential.scopes.insert(Scope::Sign);
     add_credential(&node, &headers, credential).await.map(|()| StatusCode::NO_CONTENT)

@@ -303,6 +303,11 @@ async fn what_the_format_before_has_stored_opens_in_place() {
 }
 
 #[tokio::test]
+async fn what_format_26_has_stored_opens_in_place() {
+    open_in_place(26).await;
+}
+
+#[tokio::test]
 async fn what_format_25_has_stored_opens_in_place() {
     open_in_place(25).await;
 }
@@ -337,10 +342,10 @@ async fn open_in_place(format: u16) {
         );
     }
     check_after_crash(&mut old, "1657", 5).await;
-    let register = format!("credential register platform --key {}", crate::support::new_key().public());
-    assert!(format >= 27 || old.refusal(&register).contains("need format 27"));
-    for node in old.local.nodes().iter().filter(|_| format <= 26) {
-        assert!(!deabbc1e_refuses(&node.data_dir().join("view")), "{} cannot go back", node.name);
+    for node in old.local.nodes() {
+        let is_open_to = |build| small_file::load(&node.data_dir().join("view"), build).is_ok();
+        assert!(deabbc1e_refuses(&node.data_dir().join("view")), "{} would be set aside", node.name);
+        assert_eq!(is_open_to(27), format < FORMAT, "whether {} can go back to the last release", node.name);
     }
     succeed(&mut old.command("upgrade"));
     assert_eq!(old.run("status")["format"]["in_use"], FORMAT);

@@ -29,17 +29,15 @@ fn copying_to_a_new_node(genesis: Genesis, prepare: impl FnOnce(&mut SimulatedCl
 
 #[test]
 fn a_move_to_a_disk_that_fills_is_undone_and_holds_up_no_repair() {
-    for format in [26, 27] {
-        let mut model = copying_to_a_new_node(Genesis { format, ..genesis(6, 3, 3).unwrap() }, |_| {});
-        model.full_disks.insert(NodeId(7));
-        model.stalling.insert(NodeId(7));
-        model.run(8);
-        assert_eq!(held(&model, 7), 0);
-        model.stop(2);
-        model.run(70);
-        model.settle();
-        assert_eq!((held(&model, 2), held(&model, 7)), (0, 0));
-    }
+    let mut model = copying_to_a_new_node(genesis(6, 3, 3).unwrap(), |_| {});
+    model.full_disks.insert(NodeId(7));
+    model.stalling.insert(NodeId(7));
+    model.run(8);
+    assert_eq!(held(&model, 7), 0);
+    model.stop(2);
+    model.run(70);
+    model.settle();
+    assert_eq!((held(&model, 2), held(&model, 7)), (0, 0));
 }
 
 /// Node 2 is dead, and its first replica is being copied to the node that is returned.

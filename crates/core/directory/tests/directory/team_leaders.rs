@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_directory::{DirectoryCommand, Genesis, Settings};
+use tollgate_directory::{DirectoryCommand, Settings};
 use tollgate_topology::NodeId;
 
 use crate::model::{SimulatedCluster, WorkDone, genesis};
@@ -46,10 +46,9 @@ fn teams_are_founded_with_their_leaders_and_count_as_balanced() {
 }
 
 #[test]
-fn few_or_large_machines_and_earlier_formats_share_the_leading() {
-    let earlier = Genesis { format: 26, ..genesis(9, 3, 3).unwrap() };
+fn few_or_large_machines_share_the_leading() {
     let five = genesis(15, 5, 5).unwrap();
-    let others = [earlier, five].map(|it| SimulatedCluster::found_with_lanes(it, 20_000_000, 1));
+    let others = [SimulatedCluster::found_with_lanes(five, 20_000_000, 1)];
     for mut model in
         [small_machines(3), small_machines(6), SimulatedCluster::new(9)].into_iter().chain(others)
     {

@@ -5,7 +5,6 @@ use tollgate_multiraft::disk::{Disk, History};
 use tollgate_topology::{GroupId, NodeId, Now};
 
 use super::Lane;
-use crate::deputies::DEPUTY_FORMAT;
 use crate::group::GroupMachine;
 use crate::message::LaneMessage;
 
@@ -24,9 +23,8 @@ impl<D: Disk + History + 'static> Lane<D> {
     /// A shard keeps its deputy, which then remembers where the stream's last segment is.
     fn deputy_for(&self, group: GroupId) -> Option<NodeId> {
         let view = self.agent.view();
-        let may_delegate = view.format.uses(DEPUTY_FORMAT)
-            && view.has_team_leaders(self.replication, self.lanes.into())
-            && self.do_voters_keep_up(group);
+        let may_delegate =
+            view.has_team_leaders(self.replication, self.lanes.into()) && self.do_voters_keep_up(group);
         let mut shards = self.routes.iter().filter(|it| it.group != GroupId::DIRECTORY).enumerate();
         let (rank, route) = shards.find(|(_, it)| may_delegate && it.group == group)?;
         let mut voters = Vec::from_iter(route.membership.voters().map(|it| it.node));

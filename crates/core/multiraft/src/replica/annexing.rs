@@ -7,7 +7,7 @@ use tollgate_topology::{Now, ReplicaId};
 
 use super::{Fork, Replica};
 use crate::StateMachine;
-use crate::annex::{ANNEX_FORMAT, Annex, AnnexAppend, Refusal};
+use crate::annex::{Annex, AnnexAppend, Refusal};
 use crate::disk::{Disk, Entry};
 use crate::hashes::{HashedPosition, Stamp, hashed_position};
 use crate::io::{HostParts, LogWriter};
@@ -120,7 +120,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let has_committed = self.is_serving() || self.raft.commit_index() > self.raft.store().base().index;
         let term = self.raft.term();
         let may_feed = self.leads_in(term) && self.witnessing.has_sealed(term);
-        let Some(state) = self.lifecycle.state().filter(|_| may_feed && io.format.uses(ANNEX_FORMAT)) else {
+        let Some(state) = self.lifecycle.state().filter(|_| may_feed) else {
             return;
         };
         for (to, entries) in self.annex_feeds.poll(io.now, self.id.node, (&self.raft, &state.membership)) {

@@ -4,9 +4,9 @@
 
 use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClusterFormat, GroupId, IdRange, Now, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, Now, ReplicaId};
 
-use super::doubt::{DOUBT_FORMAT, SETTLES_DOUBTS};
+use super::doubt::SETTLES_DOUBTS;
 use super::leadership::CAUGHT_UP_ENTRIES;
 use super::snapshot::{Fetcher, URGENT};
 use super::{Replica, start_raft};
@@ -132,15 +132,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub(super) fn prepare_offer(&mut self, now: Now, format: ClusterFormat, offer: &mut Message) {
+    pub(super) fn prepare_offer(&mut self, now: Now, offer: &mut Message) {
         let to = ReplicaId::from_raft(offer.to);
         if !self.raft.store().checkpoint_wanted.get() {
             self.checkpoints.retain_if_reading(to, now);
         }
-        let flags = [
-            self.waits_for_snapshot_of(now, to).then_some(URGENT),
-            format.uses(DOUBT_FORMAT).then_some(SETTLES_DOUBTS),
-        ];
+        let flags = [self.waits_for_snapshot_of(now, to).then_some(URGENT), Some(SETTLES_DOUBTS)];
         offer.context = flags.into_iter().flatten().collect();
     }
 
@@ -152,9 +149,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) -> bool {
         let (header, is_urgent) = (CheckpointHeader::offered_in(offer), offer.context.contains(&URGENT));
-        if offer.context.contains(&SETTLES_DOUBTS) {
-            io.format = io.format.merge(ClusterFormat::at(DOUBT_FORMAT));
-        }
         if offer.term > self.raft.term() {
             // Whoever learns of a commit must have reached the term that made it.
             self.raft.step_down(offer.term);
@@ -194,7 +188,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Installs a complete snapshot, if it is still needed.
-    pub fn finish_fetch(&mut self, now: Now, log: &mut LogWriter, format: ClusterFormat) {
+    pub fn finish_fetch(&mut self, now: Now, log: &mut LogWriter) {
         let Some(header) = self.fetcher.complete().cloned() else { return };
         if !self.needs(&header) {
             return self.fetcher.abandon();
@@ -202,9 +196,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         match self.state().map(|state| self.fetcher.has(state.history_end())) {
             Some((_, Some(false))) => self.stop_for_fork(now, log),
             _ if self.commit_open_split(&header) => {}
-            Some((sender, None)) if format.uses(DOUBT_FORMAT) && !self.may_give_way_to(sender) => {
-                self.fetcher.hold(now)
-            }
+            Some((sender, None)) if !self.may_give_way_to(sender) => self.fetcher.hold(now),
             _ => {
                 self.fetcher.begin_install();
                 self.stop_serving(now);

@@ -14,10 +14,7 @@ use crate::disk::Disk;
 use crate::io::LogWriter;
 use crate::lineage::HistoryEnd;
 
-/// The first format in which doubts can be settled.
-pub(crate) const DOUBT_FORMAT: u16 = 27;
-/// The `context` of an offer has this byte once that format is in use. A node on a disk from before the raise may finish a snapshot
-/// before the directory has told it.
+/// The `context` of every offer has this byte. It tells a node whose disk is older than format 27 that doubts can be settled.
 pub(super) const SETTLES_DOUBTS: u8 = b'?';
 
 /// Does the replica on `member` have all that this one has, with so many entries applied?

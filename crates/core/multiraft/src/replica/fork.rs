@@ -11,10 +11,9 @@
 //! replica would be deleted or take a snapshot.
 
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClusterFormat, Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{Membership, NodeId, Now, ReplicaId};
 
 use super::Replica;
-use super::doubt::DOUBT_FORMAT;
 use super::lifecycle::{Deletion, Fork};
 use crate::StateMachine;
 use crate::codec::encode;
@@ -96,16 +95,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Says whether this history has that entry. `None` unless it has removed that replica.
-    pub fn history_reply(
-        &self,
-        format: ClusterFormat,
-        removed: ReplicaId,
-        end: HistoryEnd,
-    ) -> Option<MessageBody> {
+    pub fn history_reply(&self, removed: ReplicaId, end: HistoryEnd) -> Option<MessageBody> {
         let state = self.state().filter(|it| it.membership.has_removed(removed))?;
         Some(match state.lineage.has((state.applied, state.hash), end) {
-            None if format.uses(DOUBT_FORMAT) => MessageBody::HistoryUnknown(end),
-            has => MessageBody::HistoryReply { end, is_lacked: has == Some(false) },
+            None => MessageBody::HistoryUnknown(end),
+            Some(has) => MessageBody::HistoryReply { end, is_lacked: !has },
         })
     }
 

@@ -121,7 +121,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
             // repeat it.
             self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
-            self.prepare_offer(io.now, io.format, &mut message);
+            self.prepare_offer(io.now, &mut message);
         }
         if !self.witnessing.may_send(&message) {
             return;

@@ -31,9 +31,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if may_propose {
             serving.next_proposal = io.now + self.tuning.proposal_gap;
             let proposal = state.machine.take_proposal();
-            let context =
-                if io.format.uses(crate::CHECKSUM_FORMAT) { proposal.context() } else { Vec::new() };
-            self.raft.propose(context, proposal.data).expect("a serving leader may propose");
+            self.raft.propose(proposal.context(), proposal.data).expect("a serving leader may propose");
         }
         if !serving.is_reading() && !io.condition.holds_proposals() && state.machine.close_reads() {
             if planted(Bug::ReadWithoutQuorum) {

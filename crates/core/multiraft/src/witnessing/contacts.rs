@@ -222,8 +222,8 @@ impl Contacts {
     }
 
     /// Call it at each tick. Marks that overlap would keep a slow disk syncing all the time, and each would wait for two syncs.
-    pub fn judge_overlap(&mut self, has_format: bool) {
-        self.allows_overlap = has_format && self.usual_delay() < Gathering::SLOW_SYNC;
+    pub fn judge_overlap(&mut self) {
+        self.allows_overlap = self.usual_delay() < Gathering::SLOW_SYNC;
     }
 
     pub fn allows_overlap(&self) -> bool {

@@ -97,7 +97,7 @@ enum Failures {
 ))]
 async fn get_ledger(headers: HeaderMap, State(service): Node) -> Result<Json<LedgerReply>, ApiError> {
     service.authorize_reader(bearer_token(&headers), Scope::Pay)?;
-    Ok(Json(LedgerReply::new(service.ledger(), service.assets(), service.max_version())))
+    Ok(Json(LedgerReply::new(service.ledger(), service.assets())))
 }
 
 /// Submit a payment, and wait for the verdict

@@ -63,7 +63,7 @@ struct AssetReply {
 }
 
 impl LedgerReply {
-    pub fn new(Ledger { id, issuer }: Ledger, assets: Vec<AssetInfo>, max_version: u8) -> Self {
+    pub fn new(Ledger { id, issuer }: Ledger, assets: Vec<AssetInfo>) -> Self {
         let reply = |AssetInfo { asset, decimals, issuer, redeemer, authority, may_seize }| AssetReply {
             code: asset,
             decimals,
@@ -77,7 +77,7 @@ impl LedgerReply {
             issuer,
             current_issuer: assets[0].issuer,
             assets: assets.into_iter().map(reply).collect(),
-            max_version,
+            max_version: tollgate_payment::MAX_VERSION,
             time: Expiry::at(SystemTime::now()).0,
             max_inputs: MAX_INPUTS,
             max_outputs: MAX_OUTPUTS,

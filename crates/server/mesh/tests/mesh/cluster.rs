@@ -14,7 +14,7 @@ use tokio::{net::TcpListener, time::sleep};
 use tollgate_mesh::{Handler, Mesh, MeshConfig, MeshMessage, MeshRouting, MeshTuning, SendOptions};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Authority, Credentials, Identity};
-use tollgate_topology::{ClusterFormat, FORMAT, NodeId, Teams};
+use tollgate_topology::{NodeId, Teams};
 
 use crate::proxy::Proxy;
 
@@ -60,7 +60,7 @@ pub async fn cluster<const N: usize>(routing: MeshRouting) -> (Authority, [MeshT
     }
     for node in &nodes {
         node.mesh.set_addresses(nodes.iter().map(MeshTestNode::entry));
-        node.mesh.set_teams(Teams::new(&[], nodes.iter().map(|it| it.id)), ClusterFormat::at(FORMAT));
+        node.mesh.set_teams(Teams::new(&[], nodes.iter().map(|it| it.id)));
         node.identity.set_names(nodes.iter().map(|it| (it.id, it.identity.certificate().name)));
     }
     (authority, nodes.try_into().ok().unwrap())

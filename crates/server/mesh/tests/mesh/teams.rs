@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tollgate_mesh::MeshRouting;
-use tollgate_topology::{ClusterFormat, FORMAT, NodeId, Team, Teams};
+use tollgate_topology::{NodeId, Team, Teams};
 
 use crate::cluster::{MeshTestNode, REQUEST, cluster, until};
 
@@ -13,10 +13,10 @@ fn teams_of(nodes: &[NodeId]) -> Teams {
 }
 
 /// Four teams in a grid of two by two.
-async fn four_teams(format: u16) -> [MeshTestNode; 12] {
+async fn four_teams() -> [MeshTestNode; 12] {
     let (_, nodes) = cluster::<12>(MeshRouting::Grid).await;
     let teams = teams_of(&nodes.each_ref().map(|it| it.id));
-    nodes.iter().for_each(|it| it.mesh.set_teams(teams.clone(), ClusterFormat::at(format)));
+    nodes.iter().for_each(|it| it.mesh.set_teams(teams.clone()));
     nodes
 }
 
@@ -31,7 +31,7 @@ async fn relays_between(nodes: &[MeshTestNode], from: usize, to: usize) -> Vec<u
 
 #[tokio::test]
 async fn a_request_passes_only_hubs_and_none_within_a_team() {
-    let nodes = four_teams(FORMAT).await;
+    let nodes = four_teams().await;
     for (from, to, relays) in
         [(2, 10, vec![1, 4]), (10, 2, vec![1, 7]), (2, 12, vec![1, 4, 10]), (2, 4, vec![1]), (2, 3, vec![])]
     {
@@ -40,16 +40,9 @@ async fn a_request_passes_only_hubs_and_none_within_a_team() {
 }
 
 #[tokio::test]
-async fn in_format_26_a_request_passes_only_one_relay() {
-    let nodes = four_teams(26).await;
-    assert_eq!(relays_between(&nodes, 2, 12).await, [1]);
-    assert_eq!(relays_between(&nodes, 10, 2).await, [7]);
-}
-
-#[tokio::test]
 async fn a_follower_goes_round_a_leader_that_is_dead_or_cut_off() {
     for cut_off_from in [1..12, 3..12] {
-        let nodes = four_teams(FORMAT).await;
+        let nodes = four_teams().await;
         let (leader, follower, far) = (&nodes[0], &nodes[1], &nodes[9]);
         follower.cut_from(far);
         follower.reach(far, REQUEST).await;
@@ -61,7 +54,7 @@ async fn a_follower_goes_round_a_leader_that_is_dead_or_cut_off() {
 
 #[tokio::test]
 async fn a_follower_returns_to_a_leader_that_has_its_links_again() {
-    let nodes = four_teams(FORMAT).await;
+    let nodes = four_teams().await;
     let (leader, follower, far) = (&nodes[0], &nodes[1], &nodes[3]);
     leader.cut_from(far);
     follower.reach(far, REQUEST).await;
@@ -72,7 +65,7 @@ async fn a_follower_returns_to_a_leader_that_has_its_links_again() {
 
 #[tokio::test]
 async fn two_new_hubs_find_each_other_and_a_stale_view_does_not_part_them() {
-    let nodes = four_teams(FORMAT).await;
+    let nodes = four_teams().await;
     for old in [0, 3] {
         nodes.iter().filter(|it| it.id != nodes[old].id).for_each(|it| nodes[old].cut_from(it));
         nodes[old + 1..old + 3].iter().for_each(|it| it.mesh.set_own_hub(Some(nodes[old + 1].id)));
@@ -82,7 +75,7 @@ async fn two_new_hubs_find_each_other_and_a_stale_view_does_not_part_them() {
 
     let mut view = nodes.each_ref().map(|it| it.id);
     view.swap(9, 10);
-    nodes[1].mesh.set_teams(teams_of(&view), ClusterFormat::at(FORMAT));
+    nodes[1].mesh.set_teams(teams_of(&view));
     assert_eq!(nodes[1].mesh.teams().hub_of(NodeId(6)), Some(NodeId(5)));
     assert_eq!(nodes[1].mesh.teams().hub_of(NodeId(12)), Some(NodeId(11)));
 }
@@ -93,14 +86,14 @@ async fn hubs_that_each_take_the_next_for_the_last_hub_make_no_loop() {
     for (node, next) in nodes.iter().zip([2, 3, 4, 2].map(NodeId)) {
         let own = Team { leader: node.id, followers: Vec::new() };
         let teams = Teams::of(vec![own, Team { leader: next, followers: vec![NodeId(5)] }]);
-        node.mesh.set_teams(teams, ClusterFormat::at(FORMAT));
+        node.mesh.set_teams(teams);
     }
     assert_eq!(relays_between(&nodes, 1, 5).await, [2, 3, 4]);
 }
 
 /// Every node has teams of its own imagining, and a quarter of the links are cut.
 async fn amid_faults_and_disagreeing_views(seed: u64) {
-    let (mut random, nodes) = (StdRng::seed_from_u64(seed), four_teams(FORMAT).await);
+    let (mut random, nodes) = (StdRng::seed_from_u64(seed), four_teams().await);
     for node in &nodes {
         let mut view = nodes.each_ref().map(|it| it.id);
         match seed % 3 {
@@ -108,7 +101,7 @@ async fn amid_faults_and_disagreeing_views(seed: u64) {
             1 => view.chunks_mut(3).for_each(|team| team.shuffle(&mut random)),
             _ => {}
         }
-        node.mesh.set_teams(teams_of(&view[..random.random_range(10..=12)]), ClusterFormat::at(FORMAT));
+        node.mesh.set_teams(teams_of(&view[..random.random_range(10..=12)]));
     }
     let mut unheard = Vec::new();
     for (from, to) in (0..12).flat_map(|from| (0..from).map(move |to| (from, to))) {

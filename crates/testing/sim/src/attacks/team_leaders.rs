@@ -198,17 +198,15 @@ mod tests {
     }
 
     #[test]
-    fn two_teams_or_an_earlier_format_share_the_leading() {
-        for (founders, format) in [(6, FORMAT), (9, 26)] {
-            run(
-                |mix| mix.founders = founders,
-                format,
-                |script| {
-                    expect_stillness(script);
-                    assert!(leaders(script).values().all(|team| team.len() == 3), "{:?}", leaders(script));
-                },
-            );
-        }
+    fn two_teams_share_the_leading() {
+        run(
+            |mix| mix.founders = 6,
+            FORMAT,
+            |script| {
+                expect_stillness(script);
+                assert!(leaders(script).values().all(|team| team.len() == 3), "{:?}", leaders(script));
+            },
+        );
     }
 
     #[test]

@@ -48,15 +48,16 @@ impl Cluster {
     }
 }
 
-fn c_behind(format: u16) -> Cluster {
-    let mut cluster = Cluster::form_as(Layout { founders: 3, nodes: 4, tuning: short_logs(), format }, 0);
+fn c_behind() -> Cluster {
+    let mut cluster =
+        Cluster::form_as(Layout { founders: 3, nodes: 4, tuning: short_logs(), format: FORMAT }, 0);
     cluster.leave_behind('c');
     cluster
 }
 
 /// `b` is paused, and the word is committed on `a` and in the annex of `c`.
 fn annexed(word: &str) -> Cluster {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.only("ac123", "123");
     assert!(cluster.commits_within(1.0, SHARD, word), "{}", cluster.describe());
     assert!(cluster.has_annex('c') && !cluster.holds('c', SHARD, word));
@@ -76,15 +77,8 @@ fn a_shard_commits_and_answers_reads_while_its_majority_waits_for_a_snapshot() {
 }
 
 #[test]
-fn a_cluster_in_format_26_has_no_annexes() {
-    let mut cluster = c_behind(26);
-    cluster.only("ac123", "123");
-    assert!(!cluster.commits_within(3.0, SHARD, "x") && !cluster.has_annex('c'));
-}
-
-#[test]
 fn a_new_leader_commits_through_an_annex_too() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.kill("a");
     assert!(cluster.commits_within(2.0, SHARD, "x"), "{}", cluster.describe());
     cluster.restart('b');
@@ -102,7 +96,7 @@ fn an_annex_is_lent_when_the_only_whole_log_is_lost() {
 
 #[test]
 fn a_former_leader_gives_up_its_last_entries_for_an_annex_of_a_later_term() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.only("a123", "123");
     cluster.write('a', SHARD, "lost");
     cluster.run(0.1);
@@ -115,7 +109,7 @@ fn a_former_leader_gives_up_its_last_entries_for_an_annex_of_a_later_term() {
 
 #[test]
 fn an_annex_has_every_entry_that_is_not_committed() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.only("a123", "123");
     for word in ["x", "y"] {
         cluster.write('a', SHARD, word);
@@ -129,7 +123,7 @@ fn an_annex_has_every_entry_that_is_not_committed() {
 
 #[test]
 fn a_vote_counts_the_annex_when_every_witness_is_reverted() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     let witnesses = cluster.witnesses.clone();
     cluster.only("ac123", "123");
     cluster.commit("x");
@@ -162,7 +156,7 @@ fn two_replicas_that_lag_in_turn_keep_both_their_annexes() {
 
 #[test]
 fn a_split_does_not_commit_through_an_annex() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.only("ac123", "123");
     cluster.order('a', SHARD, ChangeKind::Split(UPPER.first()));
     assert!(!cluster.reaches(3.0, |it| it.status('a', UPPER).is_some()));
@@ -180,7 +174,7 @@ fn a_split_that_is_ordered_meanwhile_waits_and_stops_nothing() {
 
 #[test]
 fn a_new_shard_commits_nothing_until_a_majority_has_its_state() {
-    let mut cluster = c_behind(FORMAT);
+    let mut cluster = c_behind();
     cluster.order('a', SHARD, ChangeKind::Split(UPPER.first()));
     cluster.until(|it| it.status('a', UPPER).is_some());
     cluster.only("ac123", "123");

@@ -1,12 +1,12 @@
-//! A cluster of deabbc1e takes assets once its format is raised, and its stored coins are of the founding one.
+//! A cluster of deabbc1e takes assets, and its stored coins are of the founding one.
 
-use tollgate_payment::{Address, RetryReason, TransferKey};
+use tollgate_payment::{Address, TransferKey};
 
 use super::*;
 use crate::support::new_key;
 
 #[tokio::test]
-async fn a_cluster_of_format_26_takes_assets_once_it_is_raised() {
+async fn a_cluster_of_format_26_takes_assets() {
     let mut old = Released::unpack("format-26").await;
     old.start_in_place().await;
     let before = old.audit().await;
@@ -18,24 +18,11 @@ async fn a_cluster_of_format_26_takes_assets_once_it_is_raised() {
         |draft: Draft| draft.expiring(expiry).seal().unwrap().sign(&ledger, &[&issuer, &alice]).unwrap();
 
     let keyed = sign(Draft { key: TransferKey::new([7; 16]), ..Draft::mint(0, vec![to(&alice, 5)]) });
-    let reason = async || {
-        let answer = client.ask_once(ClientRequest::Submit(keyed.bytes().clone())).await.ok()?;
-        Some(answer.retry().expect("the answer must not be final").reason)
-            .filter(|it| *it == RetryReason::NotUpgraded)
-    };
-    eventually("the payment to be put off", reason).await;
     let (address, signer) = (Address(issuer.public()), "--key admin/issuer.key");
     succeed(&mut old.command(&format!(
         "proposal register EUR --decimals 2 --issuer {address} --recovery {address} --out eur.json"
     )));
     succeed(&mut old.command(&format!("proposal sign eur.json {signer}")));
-    assert!(old.refusal("proposal submit eur.json").contains("tollgate upgrade"));
-
-    eventually("the raise", async || {
-        _ = old.command("upgrade").output().unwrap();
-        (old.run("status")["format"]["in_use"] == FORMAT).then_some(())
-    })
-    .await;
     client.submit(&keyed).await.unwrap();
     eventually("the registration", async || {
         old.command("proposal submit eur.json").output().unwrap().status.success().then_some(())
