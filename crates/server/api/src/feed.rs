@@ -69,7 +69,10 @@ impl Feed for FeedService {
                 && let Some(newest) = payments.last()
                 && newest.timestamp > service.lease_end_us().max(*confirmed_until_us)
             {
-                service.confirm_reader(token.as_deref(), Scope::Feed).await?;
+                // It queues with the node's other requests, and a body is polled only while its reader takes data.
+                let (service, token) = (service.clone(), token.clone());
+                let confirm = async move { service.confirm_reader(token.as_deref(), Scope::Feed).await };
+                tokio::spawn(confirm).await.map_err(|error| Status::unavailable(error.to_string()))??;
                 *confirmed_until_us = newest.timestamp + CONFIRMED_AHEAD_US;
             }
             // Checked after the wait, so that a revoked credential is sent nothing more.

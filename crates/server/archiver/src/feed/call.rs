@@ -1,5 +1,11 @@
 //! One call of the feed, which follows every place of its cursor through the epochs.
+//!
+//! A read holds, or queues for, things that the whole node shares: a store's threads, its pace, and the client's turn. So a
+//! read that has begun is polled to its end, also while the call waits for its reader. What waits for the reader holds only
+//! one of the call's own permits.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -65,12 +71,26 @@ async fn serve(
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();
-        while let Some(read) = streams.next().await {
-            let (reader, batch) = read?;
+        let mut finished = VecDeque::new();
+        loop {
+            if finished.is_empty() {
+                finished.extend(streams.next().await);
+            }
+            let Some(read) = finished.pop_front() else { break };
+            let (reader, batch, _permit) = read?;
             cursor.apply(&batch)?;
             streams.extend(reader.successors(&batch).into_iter().map(StreamReader::next));
-            for piece in batch.into_pieces(MESSAGE_BYTES) {
-                _ = sender.send(Ok(piece)).await;
+            let mut sending = pin!(async {
+                for piece in batch.into_pieces(MESSAGE_BYTES) {
+                    _ = sender.send(Ok(piece)).await;
+                }
+            });
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut sending => break,
+                    Some(read) = streams.next() => finished.push_back(read),
+                }
             }
         }
         let batch = match next_epoch {

@@ -18,7 +18,7 @@ use crate::party_queues::PartyQueues;
 
 /// One read takes about this much of a spool or a segment, and at most a page or a row group more.
 pub(super) const READ_BYTES: u64 = 512 << 10;
-/// The reads that one call has under way, which bounds its memory.
+/// The reads that one call has under way or has yet to send, which bounds its memory.
 pub(super) const READS_AT_ONCE: usize = 8;
 /// What a client may owe, and still begin a read. It lets a few calls have all their reads under way.
 const ALLOWED_DEBT_BYTES: u64 = 2 * READS_AT_ONCE as u64 * READ_BYTES;

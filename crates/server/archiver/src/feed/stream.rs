@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_archive::{Epoch, EpochCut, OpenSegment, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedError, FeedFilter, FeedPlace};
@@ -106,8 +106,8 @@ impl<'a> StreamReader<'a> {
         open.map(reader).collect()
     }
 
-    /// Waits for a batch that moves the place.
-    pub async fn next(mut self) -> Result<(Self, FeedBatch), FeedError> {
+    /// Waits for a batch that moves the place. It counts as one of the call's reads until its permit is dropped.
+    pub async fn next(mut self) -> Result<(Self, FeedBatch, SemaphorePermit<'a>), FeedError> {
         let mut failing: Option<(Instant, u32)> = None;
         loop {
             let was_at_end = std::mem::replace(&mut self.is_at_end, true);
@@ -116,7 +116,7 @@ impl<'a> StreamReader<'a> {
                 let into_period = self.call.feed.started.elapsed().as_micros() % POLL_EVERY.as_micros();
                 sleep(POLL_EVERY - Duration::from_micros(into_period as u64)).await;
             }
-            let _permit = self.call.reads.acquire().await.expect("it is never closed");
+            let permit = self.call.reads.acquire().await.expect("it is never closed");
             if !was_at_end && !self.is_opening {
                 self.call.feed.pace.give_way(self.call.client).await;
             }
@@ -127,7 +127,7 @@ impl<'a> StreamReader<'a> {
             read.finish();
             self.is_opening &= !self.is_at_end || self.awaits_archive;
             match outcome.map(|batch| self.withhold_watermark(batch)) {
-                Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
+                Ok(batch) if batch.places() != [self.place] => return Ok((self, batch, permit)),
                 Ok(_) => failing = None,
                 Err(FeedError::Unavailable(why)) => {
                     let (since, tries) = failing.get_or_insert((Instant::now(), 0));

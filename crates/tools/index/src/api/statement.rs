@@ -151,7 +151,10 @@ pub(super) async fn get_statement_csv(
         _ => None,
     };
     let rest = stream::try_unfold((caller, rest), async |(caller, mut rest)| {
-        Ok::<_, ApiError>(rest.next(&caller).await?.map(|rows| (rows, (caller, rest))))
+        // A read takes one of the database's connections, and a body is polled only while its client takes data.
+        let read =
+            async move { Ok::<_, ApiError>(rest.next(&caller).await?.map(|rows| (rows, (caller, rest)))) };
+        tokio::spawn(read).await.expect("reading a page does not panic")
     });
     let body = stream::iter([Ok(head)]).chain(rest).map(|it| it.map_err(|error| format!("{error:?}")));
     // A token's first request comes on an anonymous connection, which could be displaced amid a long download.
