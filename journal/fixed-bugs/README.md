@@ -459,6 +459,7 @@
 - [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
+- [A reader of the feed that stopped reading stopped the archive, and then all payments](stalled-reader-stops-the-archive.md)
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [`feed --since 10min` left out payments after an outage](time-ago-by-the-clock.md)
 - [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)
