@@ -51,6 +51,10 @@ async fn an_asset_is_registered_imported_rotated_and_restored() {
     let (euros, as_issuer) =
         ("owner,currency,amount\nKEY,EUR,500\nKEY,eur,70\n", format!("--asset EUR --issuer-key {minter}"));
     assert_says(import(euros, "").unwrap_err(), "line 2 is in \"EUR\"");
+    let mixed = "owner,amount,Currency Code\nKEY,100,USD\nKEY,50000,JPY";
+    for flags in ["", "--check"] {
+        assert_says(import(mixed, flags).unwrap_err(), "the column \"Currency Code\"");
+    }
     assert_says(import(&euros.replace("eur", "USD"), &as_issuer).unwrap_err(), "line 3 is in \"USD\"");
     assert_says(
         import(&euros.replace("eur", ""), &as_issuer).unwrap_err(),

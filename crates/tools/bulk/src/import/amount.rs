@@ -2,6 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::currencies::is_currency_sign;
+
 /// They group digits in some country, and are a decimal mark in none.
 const GAPS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 const MARKS: [char; 2] = ['.', ','];
@@ -24,6 +26,10 @@ fn parse_mark(text: &str) -> Result<char> {
 impl AmountFormat {
     /// In minor units. Nothing is ever rounded.
     pub fn parse(self, text: &str) -> Result<u64> {
+        ensure!(
+            !text.contains(is_currency_sign),
+            "{NOT_A_NUMBER}; give each currency a file of its own, and only then remove its sign"
+        );
         let (number, exponent) = match text.split_once(['e', 'E']) {
             Some((number, exponent)) => (number, Some(exponent.parse::<i8>().ok().context(NOT_A_NUMBER)?)),
             None => (text, None),
@@ -140,6 +146,7 @@ mod tests {
         let cases = [
             ("1,230", Some(2), "--decimal-mark"),
             ("1.000", Some(0), "--decimal-mark"),
+            ("¥500", None, "give each currency a file of its own"),
             ("100.00", None, "--decimals"),
             ("0.125", Some(2), "fraction of a minor unit"),
             ("1.25E+01", None, "fraction of a minor unit"),

@@ -46,24 +46,15 @@ pub(super) fn check_name(name: &str, rows: &ImportRows) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the file or its decimals seem to be of another asset. A column may call the founding asset anything but a registered code.
+/// Fails if the file or its decimals seem to be of another asset.
 pub(super) fn check_asset(
     table: &CoinTable,
     asset: Asset,
     format: AmountFormat,
     registered: &[AssetInfo],
 ) -> Result<()> {
-    let is_other = |named: &str| match asset.is_founding() {
-        true => !named.is_empty() && registered.iter().any(|it| it.asset.code() == named.as_bytes()),
-        false => asset.code() != named.as_bytes(),
-    };
-    if let Some((named, line)) = table.named_assets.iter().filter(|it| is_other(it.0)).min_by_key(|it| it.1) {
-        let named =
-            if named.is_empty() { "the founding asset, having no code".into() } else { format!("{named:?}") };
-        bail!(
-            "line {line} is in {named}. An import mints one asset, which --asset names, so give each a file of its own"
-        );
-    }
+    let codes = Vec::from_iter(registered.iter().map(|it| it.asset));
+    table.others.iter().try_for_each(|column| column.check(asset, &codes).map(drop))?;
     if let Some(AssetInfo { decimals, .. }) =
         registered.iter().find(|it| it.asset == asset && !asset.is_founding())
     {

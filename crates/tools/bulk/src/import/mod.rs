@@ -5,6 +5,7 @@
 mod amount;
 mod coin_list;
 mod conflicts;
+mod currencies;
 mod table;
 
 use std::cell::Cell;
@@ -77,6 +78,13 @@ pub async fn run(args: Args) -> Result<()> {
     let table = args.read().context(NOTHING_IMPORTED)?;
     let (coins, total, zero_rows) = (table.outputs.len() as u64, table.total, table.zero_rows);
     let coins_out = args.coins_out.clone().unwrap_or_else(|| args.file.with_extension("coins.csv"));
+    if args.check
+        && let Some(name) = table.others.iter().find_map(|it| it.check(args.asset, &[]).ok()?)
+    {
+        eprintln!(
+            "note: the rows are in {name:?}, which is taken for the founding asset. If it is a registered one, give --asset"
+        );
+    }
     let earlier = if args.check { None } else { Some(args.mint(table, version, &coins_out).await?) };
 
     let seconds = started.elapsed().as_secs_f64();

@@ -1,12 +1,11 @@
 //! Reading the file of coins, as people and spreadsheets save it. A row that may hold money is never passed over.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use tollgate_payment::{Address, Amount, Output};
 
 use super::amount::AmountFormat;
+use super::currencies::OtherColumn;
 use super::{MOST_ROWS_SHOWN, listed};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -19,7 +18,6 @@ const SHORTEST_MISTYPED_OWNER: usize = 32;
 /// The names of the two columns. If a header has both names of one, the first counts, and the second must not contradict it.
 const OWNER_NAMES: [&str; 2] = ["owner", "address"];
 const AMOUNT_NAMES: [&str; 2] = ["amount", "balance"];
-const ASSET_NAMES: [&str; 2] = ["asset", "currency"];
 const NEEDS_A_HEADER: &str = "give the file a header that names the columns `owner` and `amount`";
 
 /// What the file holds.
@@ -31,8 +29,7 @@ pub(super) struct CoinTable {
     pub total: u64,
     /// How many rows have an amount of zero, and so make no coin.
     pub zero_rows: u64,
-    /// What the coins' rows have in a column that names assets, each with its first line. An empty cell names the founding one.
-    pub named_assets: BTreeMap<String, usize>,
+    pub others: Vec<OtherColumn>,
 }
 
 #[derive(Default)]
@@ -56,9 +53,8 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
     let (mut table, mut bad_rows, mut errors) = (CoinTable::default(), 0, Vec::new());
     let (mut reader, mut row) = (reader(&text, separator), StringRecord::new());
     let mut lines = LineCounter { text: text.as_bytes(), offset: 0, line: 1 };
-    let names_assets =
-        |(_, cell): &(usize, &str)| ASSET_NAMES.iter().any(|name| cell.eq_ignore_ascii_case(name));
-    let asset_columns = Vec::from_iter(filled(&layout.header).filter(names_assets).map(|(column, _)| column));
+    let others = layout.header.iter().enumerate().filter(|it| ![layout.owner, layout.amount].contains(&it.0));
+    table.others = others.map(|(position, name)| OtherColumn::new(position, name)).collect();
     while reader.read_record(&mut row)? {
         let position = row.position().expect("a reader sets it");
         if position.record() < layout.skipped as u64 || filled(&row).next().is_none() {
@@ -74,9 +70,8 @@ pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result
                     total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
                 table.outputs.push(output);
                 table.lines.push(line);
-                for &column in &asset_columns {
-                    let code = row.get(column).unwrap_or_default().trim().to_ascii_uppercase();
-                    table.named_assets.entry(code).or_insert(line);
+                for column in &mut table.others {
+                    column.note(row.get(column.position).unwrap_or_default().trim(), line);
                 }
             }
             Err(error) => {
