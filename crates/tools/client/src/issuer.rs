@@ -35,12 +35,25 @@ impl Client {
         kind: PaymentKind,
         expected: PublicKey,
     ) -> Result<Option<PublicKey>, Error> {
+        let listed = self.asset_expecting(asset, |it| it.signer(kind) == Some(expected)).await?;
+        Ok(listed.and_then(|it| it.signer(kind)))
+    }
+
+    /// Whether it is the founding asset or a registered one. A node that lacks it is given time to hear of it.
+    pub async fn has_asset(&self, asset: Asset) -> Result<bool, Error> {
+        Ok(asset.is_founding() || self.asset_expecting(asset, |_| true).await?.is_some())
+    }
+
+    async fn asset_expecting(
+        &self,
+        asset: Asset,
+        is_expected: impl Fn(&AssetInfo) -> bool,
+    ) -> Result<Option<AssetInfo>, Error> {
         let deadline = Instant::now() + NEWS_WITHIN;
         loop {
             let listed = self.assets().await?.into_iter().find(|it| it.asset == asset);
-            let authority = listed.and_then(|it| it.signer(kind));
-            if authority == Some(expected) || Instant::now() >= deadline {
-                return Ok(authority);
+            if listed.as_ref().is_some_and(&is_expected) || Instant::now() >= deadline {
+                return Ok(listed);
             }
             sleep(NEWS_WITHIN / 10).await;
         }

@@ -7,12 +7,12 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_payment::{
-    Address, Amount, Asset, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
-    PaymentRequest, Policy, SecretKey, show_reference,
+    Address, Amount, Asset, CoinId, DEFAULT_LIFETIME, Input, Issuer, Ledger, Output, Payee, Payment,
+    PaymentId, PaymentRequest, Policy, SecretKey, show_reference,
 };
 
 use super::error::NAME_AN_INDEX;
-use super::{Search, Wallet, WalletError, history, read_key, read_policy, statement};
+use super::{Search, Wallet, WalletError, history, read_key, read_policy, refuse_unknown, statement};
 use crate::index::{Index, LOCAL_INDEX, read_time};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
@@ -148,7 +148,7 @@ enum WalletCommand {
         #[arg(long, value_name = "TIME", requires = "invoice", value_parser = order_time)]
         ordered_at: Option<u64>,
     },
-    /// Find out what became of a payment in doubt, by sending it again
+    /// Find out what became of a payment in doubt, by sending it again. Without --asset it takes one of any asset
     Resume,
     /// Ask the ledger about any payment or coin; needs no wallet
     Lookup {
@@ -204,6 +204,19 @@ pub(super) struct WalletReport {
     pub json: Value,
 }
 
+impl WalletReport {
+    /// Adds the other assets that have a payment in doubt.
+    fn naming(mut self, in_doubt: &[Asset]) -> Self {
+        for &asset in in_doubt {
+            self.text += &format!("\nanother asset has a payment in doubt; find out with {}", resume(asset));
+        }
+        if !in_doubt.is_empty() {
+            self.json["in_doubt_elsewhere"] = json!(in_doubt);
+        }
+        self
+    }
+}
+
 /// What is left to do, once it is known whether the report was shown.
 enum Sequel {
     None,
@@ -211,7 +224,14 @@ enum Sequel {
     Received(Wallet),
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
+    let asset = args.choose_asset().await?;
+    args.asset = Some(asset);
+    let outcome = carry_out(args).await;
+    if asset.is_founding() { outcome } else { outcome.with_context(|| format!("with --asset {asset}")) }
+}
+
+async fn carry_out(args: Args) -> Result<()> {
     let (report, sequel) = args.report().await?;
     let text = if args.json { report.json.to_string() } else { report.text };
     let bytes = (text + "\n").into_bytes();
@@ -238,6 +258,20 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    /// The one asset that the command is about.
+    async fn choose_asset(&self) -> Result<Asset> {
+        Ok(match (self.asset, &self.command) {
+            (Some(asset), _) => asset,
+            (None, WalletCommand::Pay { payee: Payee::Request(request), .. }) => request.asset(),
+            (None, WalletCommand::Resume) => {
+                let wallet = self.open().await?;
+                let elsewhere = wallet.in_doubt_elsewhere()?.first().copied();
+                elsewhere.filter(|_| wallet.in_doubt().is_none()).unwrap_or_default()
+            }
+            (None, _) => Asset::FOUNDING,
+        })
+    }
+
     async fn report(&self) -> Result<(WalletReport, Sequel)> {
         let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Sequel::Paid(wallet)));
         let report = match &self.command {
@@ -263,7 +297,7 @@ impl Args {
             WalletCommand::History => history::report(&self.open().await?).await,
             WalletCommand::Statement { from } => {
                 let (owner, index) = (Wallet::address(&self.wallet)?, self.index()?);
-                index.check_ledger(self.client()?.ledger().await?.id).await?;
+                index.check_ledger(self.ledger().await?.id).await?;
                 statement::statement(&index, owner, from.as_deref()).await?
             }
             WalletCommand::Wait { invoice, due, timeout } => {
@@ -288,7 +322,7 @@ impl Args {
                     reference.as_ref().is_none_or(|it| it == request.reference()),
                     "a request has its own reference"
                 );
-                let mut wallet = self.open_in(self.asset.unwrap_or(request.asset())).await?;
+                let mut wallet = self.open().await?;
                 return paid(wallet.pay_request(request, *amount).await?, wallet);
             }
             WalletCommand::Pay { payee: Payee::Address(address), amount, reference } => {
@@ -309,22 +343,22 @@ impl Args {
             }
             WalletCommand::Resume => {
                 let mut wallet = self.open().await?;
-                if wallet.in_doubt().is_none()
-                    && let Some(asset) = wallet.in_doubt_elsewhere()?.pop()
-                {
-                    drop(wallet);
-                    wallet = self.open_in(asset).await?;
-                }
+                let elsewhere = wallet.in_doubt_elsewhere()?;
                 if let Some(payment) = wallet.resume().await? {
-                    return paid(payment, wallet);
+                    return Ok((accepted(&payment, &wallet).naming(&elsewhere), Sequel::Paid(wallet)));
                 }
-                let text = "no payment is in doubt; `tollgate wallet history` lists those that were made";
-                WalletReport { text: text.into(), json: json!({ "id": null }) }
+                let of = if elsewhere.is_empty() { "" } else { " in this asset" };
+                let text = format!(
+                    "no payment is in doubt{of}; `tollgate wallet history` lists those that were made"
+                );
+                WalletReport { text, json: in_asset(wallet.asset(), json!({ "id": null })) }
+                    .naming(&elsewhere)
             }
             WalletCommand::Lookup { id, owner, amount, .. } if id.contains(':') => {
                 let (client, coin) = (self.client()?, id.parse()?);
                 let state = match owner.zip(*amount) {
                     Some((Address(owner), amount)) => {
+                        refuse_unknown(&client, self.asset()).await?;
                         client.coin(Input::new(coin, owner, amount).of(self.asset())).await?
                     }
                     None => client.coin_by_id(coin).await?,
@@ -356,8 +390,15 @@ impl Args {
     }
 
     async fn request(&self, invoice: &str, due: Option<Amount>) -> Result<PaymentRequest> {
-        let (payee, ledger) = (Wallet::address(&self.wallet)?, self.client()?.ledger().await?);
+        let (payee, ledger) = (Wallet::address(&self.wallet)?, self.ledger().await?);
         Ok(PaymentRequest::new(ledger.id, payee, due, invoice)?.of(self.asset()))
+    }
+
+    /// Fails unless the ledger has the command's asset.
+    async fn ledger(&self) -> Result<Ledger> {
+        let client = self.client()?;
+        refuse_unknown(&client, self.asset()).await?;
+        Ok(client.ledger().await?)
     }
 
     fn asset(&self) -> Asset {
@@ -365,12 +406,8 @@ impl Args {
     }
 
     async fn open(&self) -> Result<Wallet> {
-        self.open_in(self.asset()).await
-    }
-
-    async fn open_in(&self, asset: Asset) -> Result<Wallet> {
         let index = self.index_url().map(|_| self.index()).transpose()?;
-        Ok(Wallet::open_in(asset, &self.wallet, self.client()?, index).await?)
+        Ok(Wallet::open_in(self.asset(), &self.wallet, self.client()?, index).await?)
     }
 }
 
@@ -383,7 +420,7 @@ fn address(address: impl ToString) -> WalletReport {
 }
 
 /// Names the asset of the object's amounts, unless that is the founding one.
-fn in_asset(asset: Asset, mut json: Value) -> Value {
+pub(super) fn in_asset(asset: Asset, mut json: Value) -> Value {
     if !asset.is_founding() {
         json["asset"] = json!(asset);
     }
@@ -440,7 +477,12 @@ pub(super) fn made(Input { coin, owner, amount, asset }: &Input, wallet: &Wallet
 
 pub(super) fn doubt(wallet: &Wallet) -> Option<String> {
     let id = wallet.in_doubt()?.id();
-    Some(format!("payment {id} is in doubt; find out with `tollgate wallet resume`"))
+    Some(format!("payment {id} is in doubt; find out with {}", resume(wallet.asset())))
+}
+
+fn resume(asset: Asset) -> String {
+    let flag = if asset.is_founding() { String::new() } else { format!(" --asset {asset}") };
+    format!("`tollgate wallet resume{flag}`")
 }
 
 async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {

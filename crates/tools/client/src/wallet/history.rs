@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::json;
 
-use super::commands::{WalletReport, doubt, made};
+use super::commands::{WalletReport, doubt, in_asset, made};
 use super::{LOOKUPS_AT_ONCE, Wallet, WalletEvent, in_time};
 use crate::PaymentState;
 
@@ -52,5 +52,8 @@ pub(super) async fn report(wallet: &Wallet) -> WalletReport {
     }
     lines.extend(doubt(wallet));
     let json = json!({ "history": events, "in_doubt": wallet.in_doubt().map(|it| it.id()) });
-    WalletReport { text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"), json }
+    WalletReport {
+        text: Vec::from_iter(lines.iter().map(|line| line.trim_end())).join("\n"),
+        json: in_asset(wallet.asset, json),
+    }
 }

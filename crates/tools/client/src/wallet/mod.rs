@@ -145,6 +145,11 @@ impl Holdings {
     }
 }
 
+/// A mistyped code would otherwise have a balance of zero, and nothing in doubt.
+async fn refuse_unknown(client: &Client, asset: Asset) -> Result<(), WalletError> {
+    if client.has_asset(asset).await? { Ok(()) } else { Err(WalletError::NoSuchAsset(asset)) }
+}
+
 #[derive(Clone, Copy)]
 enum Cosigner<'a> {
     Key(&'a SecretKey),
@@ -189,7 +194,7 @@ impl Wallet {
         Self::open_in(Asset::FOUNDING, folder, client, index).await
     }
 
-    /// Like [`Wallet::open`], for any asset. The wallet then pays, receives and counts only that one.
+    /// Like [`Wallet::open`], for any asset that the ledger has. The wallet then pays, receives and counts only that one.
     pub async fn open_in(
         asset: Asset,
         folder: &Path,
@@ -205,6 +210,10 @@ impl Wallet {
         }
         let in_doubt = std::mem::take(&mut holdings.in_doubt);
         let in_doubt = (!in_doubt.is_empty()).then(|| SignedPayment::decode(in_doubt.into())).transpose()?;
+        // A restore may lose an asset's registration, and the folder must still tell what became of its payments.
+        if in_doubt.is_none() && holdings.history.is_empty() {
+            refuse_unknown(&client, asset).await?;
+        }
         let (birth, folder) = (Birth::read(folder), folder.into());
         let mut wallet = Self {
             client,
@@ -243,7 +252,11 @@ impl Wallet {
             files::recorded_assets(&self.folder, self.ledger.id)?.into_iter().filter(|it| *it != self.asset)
         {
             let holdings: Holdings = files::load(&files::record(&self.folder, self.ledger.id, asset))?;
-            in_doubt.extend((!holdings.in_doubt.is_empty()).then_some(asset));
+            if !holdings.in_doubt.is_empty()
+                && !self.keys().is_receipt(SignedPayment::decode(holdings.in_doubt.into())?.payment())
+            {
+                in_doubt.push(asset);
+            }
         }
         Ok(in_doubt)
     }
