@@ -94,6 +94,38 @@ async fn a_refund_that_is_lost_for_good_is_made_again() {
     assert_eq!(bob.run("balance")["balance"], "250");
 }
 
+/// The lost payment had moved the anchor, so the two copies' payments are no rivals.
+#[tokio::test]
+async fn a_request_in_doubt_that_outlives_the_wait_after_a_restore_is_not_paid_twice() {
+    let allow = |cluster: &TestCluster, seconds: u32| {
+        let configure = format!("configure max_lifetime_s={seconds}");
+        assert!(crate::commands::tollgate(cluster, &configure).output().unwrap().status.success());
+    };
+    let mut old = TestCluster::start_as(spec(1)).await.with_index();
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli { cluster: &old, name });
+    let (_, soon) = ([&shop, &bob].map(|it| it.run("new")), "--expire-after 20");
+    let pay = format!("pay {}", shop.address("address --invoice a --due 10"));
+    for amount in [10, 100] {
+        bob.run(&format!("mint {amount} {soon}"));
+    }
+    bob.copy("backup", "");
+    allow(&old, 20);
+    stop_archiving(&mut old).await;
+    let bob = WalletCli { cluster: &old, name: "bob" };
+    bob.run(&format!("pay {} 10 {soon}", tollgate_payment::Address(old.alice.public())));
+    bob.run("balance --deadline 90");
+    bob.refuses(&format!("{pay} --expire-after 3000 --deadline 5"), "is in doubt");
+
+    let new = lose_the_disk(&mut old, &["shop", "bob", "backup"]).await;
+    allow(&new, 20);
+    let [shop, bob, backup] = ["shop", "bob", "backup"].map(|name| WalletCli { cluster: &new, name });
+    let try_to_pay = || backup.command(&format!("{pay} {soon}")).output().unwrap().status.success();
+    eventually("the backup's payment", async || try_to_pay().then_some(())).await;
+    allow(&new, 3600);
+    bob.refuses("resume", "was signed before a restore");
+    assert_eq!(shop.run("balance --deadline 90")["balance"], "10");
+}
+
 #[tokio::test]
 async fn no_backup_takes_an_invoice_whose_receipt_is_lost() {
     let mut old = TestCluster::start_as(spec(1)).await.with_index();

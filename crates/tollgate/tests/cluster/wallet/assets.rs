@@ -71,7 +71,7 @@ async fn resume_keeps_to_the_asset_that_it_is_given_and_names_the_others() {
         let pay = format!("pay {} 30 {flags}", bob.address("address"));
         assert!(!shop.command(&pay).stdout(full).output().unwrap().status.success());
     };
-    leave_in_doubt("");
+    leave_in_doubt("--asset=");
     assert_eq!(
         shop.run("resume --asset EUR"),
         json!({ "id": null, "asset": "EUR", "in_doubt_elsewhere": [""] })

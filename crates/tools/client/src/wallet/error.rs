@@ -34,6 +34,10 @@ pub enum WalletError {
     TooManyCoins,
     #[error("payment {0} is in doubt; find out with `tollgate wallet resume`, and do not pay again")]
     InDoubt(PaymentId, #[source] Option<Error>),
+    #[error(
+        "payment {0} was signed before a restore, and a copy of this wallet may have paid the same since, so it is not sent again; run `tollgate wallet resume` once it has expired"
+    )]
+    FromBeforeRestore(PaymentId),
     #[error("payment {0} expired: it was not made and never will be, so it is safe to pay again")]
     Expired(PaymentId),
     #[error(

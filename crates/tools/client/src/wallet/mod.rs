@@ -73,6 +73,9 @@ struct Holdings {
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
+    /// If that payment is to be made only [once](once): the epoch in which the wallet found it still to do.
+    #[serde(default)]
+    decided_in: Option<u32>,
     #[serde(default)]
     books: Books,
     #[serde(default)]
@@ -336,10 +339,10 @@ impl Wallet {
     /// Sends the payment in doubt again, if there is one, and returns it once it is accepted. If it has
     /// expired, it is not signed again: the payer may no longer want it.
     pub async fn resume(&mut self) -> Result<Option<Payment>, WalletError> {
-        match self.in_doubt.clone() {
-            Some(signed) => self.conclude(signed).await.map(Some),
-            None => Ok(None),
-        }
+        let Some(signed) = self.in_doubt.clone() else { return Ok(None) };
+        let outcome = self.conclude(signed).await;
+        self.forget_decision();
+        outcome.map(Some)
     }
 
     async fn spend(
@@ -412,7 +415,10 @@ impl Wallet {
     }
 
     async fn conclude(&mut self, signed: SignedPayment) -> Result<Payment, WalletError> {
-        let outcome = self.client.submit(&signed).await;
+        let outcome = match self.holdings.decided_in {
+            Some(epoch) => self.submit_decided(&signed, epoch).await?,
+            None => self.client.submit(&signed).await,
+        };
         let payment = signed.into_payment();
         match outcome {
             Ok(()) => {
@@ -472,6 +478,7 @@ impl Wallet {
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
         let path = files::record(&self.folder, self.ledger.id, self.asset);
-        files::save(&path, &Holdings { in_doubt, ..self.holdings.clone() })
+        let decided_in = self.holdings.decided_in.filter(|_| self.in_doubt.is_some());
+        files::save(&path, &Holdings { in_doubt, decided_in, ..self.holdings.clone() })
     }
 }

@@ -5,19 +5,25 @@
 //! same since, the two payments are rivals, and the ledger accepts only one. The loser asks again. For a request, an old
 //! answer of the index therefore does too.
 //!
+//! A restore may put an anchor back, and then payments from before and after it are no rivals. So copies wait until every lost
+//! payment has expired. One that was only in doubt can expire at any time, so its own copy does not send it again.
+//!
 //! journal/decisions/once-in-the-wallet.md has the argument, and the other designs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use tollgate_payment::{Draft, Input, Output, Payment, PaymentId, RejectReason};
+use tollgate_payment::{Draft, Input, Output, Payment, PaymentId, RejectReason, SignedPayment};
 
 use super::{Wallet, WalletError, WalletEvent, selection};
 use crate::{CoinState, Error, FoundPayment, PaymentState};
 
 /// The index gets this share of the deadline, before the wallet tries to go on without it.
 const FIRST_TRY_ONE_IN: u32 = 5;
+/// A long deadline could outlast a restore, so the wallet looks for one this often.
+const SEND_FOR: Duration = Duration::from_secs(15);
 
 /// While this coin is unspent in this epoch, no copy has paid a request that the folder does not know of.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -124,7 +130,38 @@ impl Wallet {
         }
         let change = change.map(|amount| self.output(self.owner(), amount));
         let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect()).mixed();
-        unless_beaten(self.send(Draft { reference: reference.into(), ..draft }, None).await)
+        self.holdings.decided_in = Some(self.holdings.epoch);
+        let outcome = self.send(Draft { reference: reference.into(), ..draft }, None).await;
+        self.forget_decision();
+        unless_beaten(outcome)
+    }
+
+    pub(super) fn forget_decision(&mut self) {
+        self.holdings.decided_in.take_if(|_| self.in_doubt.is_none());
+    }
+
+    /// Submits a payment that was decided on in this epoch. In a later one it does so only if the ledger has or has lost the
+    /// payment, since copies then know of it or wait for it, or if it has expired.
+    pub(super) async fn submit_decided(
+        &self,
+        signed: &SignedPayment,
+        epoch: u32,
+    ) -> Result<Result<(), Error>, WalletError> {
+        let (id, deadline) = (signed.id(), self.deadline());
+        let client = |at_most: Duration| self.client.with_deadline(at_most.min(deadline - Instant::now()));
+        let in_doubt = |error| WalletError::InDoubt(id, Some(error));
+        loop {
+            if client(Duration::MAX).watermark(id).await.map_err(in_doubt)?.epoch != epoch
+                && client(Duration::MAX).status(id).await.map_err(in_doubt)? == PaymentState::NotFound
+            {
+                return Err(WalletError::FromBeforeRestore(id));
+            }
+            let is_last = deadline <= Instant::now() + SEND_FOR;
+            match client(SEND_FOR).submit(signed).await {
+                Err(Error::InDoubt(_)) if !is_last => {}
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
     pub(super) fn deadline(&self) -> Instant {
