@@ -66,3 +66,17 @@ func TestAWaitThatEndsDuringItsFirstPollSaysSoToo(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAHistoryMarksASeizure(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"payments": [{"kind": "transfer"}, {"kind": "seize"}], "complete_until_us": "9"}`)
+	}))
+	defer server.Close()
+	var kinds []Kind
+	for entry, err := range must(NewIndex(Config{IndexURLs: []string{server.URL}})).History(t.Context(), Owner{}) {
+		kinds = append(kinds, must(entry, err).Kind)
+	}
+	if !slices.Equal(kinds, []Kind{KindTransfer, KindSeize}) {
+		t.Error(kinds)
+	}
+}

@@ -43,7 +43,11 @@ type Entry struct {
 	Asset Asset
 	// IsExchange says that the owner also paid in another asset.
 	IsExchange bool
+	// Kind tells a seizure from the owner's own payment.
+	Kind Kind
 }
+
+var kindsByName = map[string]Kind{"transfer": KindTransfer, "mint": KindMint, "redeem": KindRedeem, "seize": KindSeize}
 
 // NewIndex connects to config.IndexURLs when it is first used.
 func NewIndex(config Config) (*Index, error) {
@@ -230,6 +234,7 @@ func (x *Index) visitEntries(ctx context.Context, t *transport, owner Owner, que
 				Received, Sent, Change uint64   `json:",string"`
 				Reference              hexBytes `json:"reference_hex"`
 				Counterparties         []string
+				Kind                   string
 				IsExchange             bool `json:"is_exchange"`
 			}
 			NextCursor string `json:"next_cursor"`
@@ -242,7 +247,7 @@ func (x *Index) visitEntries(ctx context.Context, t *transport, owner Owner, que
 			return span{}, errMisfit
 		}
 		for _, p := range page.Payments {
-			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties, x.asset, p.IsExchange}) {
+			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties, x.asset, p.IsExchange, kindsByName[p.Kind]}) {
 				return span{}, nil
 			}
 		}

@@ -27,8 +27,6 @@ type order struct {
 	// A refund may leave its payee's fields zero, for the index to fill in.
 	payees    []Payee
 	reference []byte
-	// The merges and the parts of a payout that this call has seen accepted.
-	accepted map[PaymentID]bool
 }
 
 type orderedPayee struct {
@@ -66,6 +64,9 @@ func refundOrder(payer Owner, refund Refund, details Details) (*order, error) {
 	if len(details.Reference) > 0 {
 		return nil, errors.New("a refund has its own reference")
 	}
+	if refund.All == (refund.Amount > 0) {
+		return nil, errors.New("a refund needs either an Amount above zero, or All")
+	}
 	// A whole ID would not fit.
 	details.Reference = fmt.Appendf(nil, "refund:%x", refund.Sale[:28])
 	o, err := newOrder(payer, []Payee{{refund.To, refund.Amount}}, details)
@@ -84,7 +85,7 @@ func newOrder(payer Owner, payees []Payee, details Details) (*order, error) {
 	if details.Key == "" || len(details.Key) > 255 || !utf8.ValidString(details.Key) {
 		return nil, errors.New("a transfer's key is 1 to 255 bytes of UTF-8")
 	}
-	o := order{From: payer.Address(), Key: details.Key, Asset: details.Asset, payer: payer, payees: payees, reference: details.Reference, accepted: map[PaymentID]bool{}}
+	o := order{From: payer.Address(), Key: details.Key, Asset: details.Asset, payer: payer, payees: payees, reference: details.Reference}
 	return &o, details.Asset.check()
 }
 
@@ -123,6 +124,7 @@ func (o *order) check(offer offer) (*Payment, error) {
 		slices.ContainsFunc(d.Inputs, func(coin Coin) bool { return coin.Owner != o.payer || coin.Asset != o.Asset }) ||
 		!slices.EqualFunc(o.payees[first:first+count], d.Outputs[:count], isPaid) ||
 		slices.ContainsFunc(d.Outputs[count:], func(change Output) bool { return change.Owner != o.payer }) ||
+		count == 0 && len(d.Outputs) >= len(d.Inputs) ||
 		count > 0 && (d.Key != [keyBytes]byte(key[:]) || !bytes.Equal(d.Reference, o.reference)) {
 		return nil, ErrWrongBody
 	}

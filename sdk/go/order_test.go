@@ -3,6 +3,8 @@ package tollgate
 import (
 	"encoding/hex"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 )
@@ -25,7 +27,7 @@ func TestOnlyTheBodyThatWasAskedForIsSigned(t *testing.T) {
 		var o *order
 		if item.Refund != nil {
 			to := payee(item.Refund.orderedPayee)
-			o = must(refundOrder(payer, Refund{item.Refund.Payment, to.Amount, to.Owner}, details))
+			o = must(refundOrder(payer, Refund{Sale: item.Refund.Payment, Amount: to.Amount, All: to.Amount == 0, To: to.Owner}, details))
 		} else {
 			var payees []Payee
 			for _, ordered := range item.To {
@@ -41,4 +43,21 @@ func TestOnlyTheBodyThatWasAskedForIsSigned(t *testing.T) {
 			t.Errorf("%s, twice: %v", v.Name, err)
 		}
 	}
+}
+
+func TestARefundOfZeroIsNotOneOfEverything(t *testing.T) {
+	for _, refund := range []Refund{{}, {Amount: 5, All: true}} {
+		if _, err := refundOrder(testKey(1).Owner(), refund, Details{Key: "a"}); err == nil {
+			t.Errorf("%+v was ordered", refund)
+		}
+	}
+}
+
+func TestAnIndexOfOneAssetPaysNoTransferInTheFoundingOne(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	config := Config{Endpoints: []string{server.URL}, IndexURLs: []string{server.URL}}
+	transfers := NewTransfers(must(NewClient(config)), must(NewIndex(config)).Of("EUR"))
+	_, err := transfers.Transfer(t.Context(), must(AccountOf(testKey(1))), testKey(2).Owner(), 5, Details{Key: "a"})
+	same(t, err.Error(), "the index is of EUR, and the transfer's details name no asset")
 }

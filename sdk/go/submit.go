@@ -30,6 +30,13 @@ func (c *Client) Submit(ctx context.Context, payment *SignedPayment) error {
 // SubmitAll sends the payments in batches, and returns what [Client.Submit] would for each, in their order.
 // They succeed or fail one by one. Put parents before their children.
 func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []error {
+	results, _ := c.submitAll(ctx, payments)
+	return results
+}
+
+// submitAll also gives the last reason to retry that a node gave for each payment, if any did.
+func (c *Client) submitAll(ctx context.Context, payments []*SignedPayment) ([]error, []*APIError) {
+	deferrals := make([]*APIError, len(payments))
 	// Once a whole batch has gone unanswered, no further one is begun.
 	outage, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -44,7 +51,7 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 		}
 		open := make([]openPayment, end-first)
 		for i := range open {
-			open[i] = openPayment{payments[first+i], &results[first+i]}
+			open[i] = openPayment{payments[first+i], &results[first+i], &deferrals[first+i]}
 		}
 		places <- struct{}{}
 		batches.Go(func() {
@@ -66,7 +73,7 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 	}
 	batches.Wait()
 	c.learnTime(ctx, payments, results)
-	return results
+	return results, deferrals
 }
 
 // learnTime tells the clock which expiries the ledger has passed.
@@ -90,7 +97,8 @@ func (c *Client) learnTime(ctx context.Context, payments []*SignedPayment, resul
 
 type openPayment struct {
 	*SignedPayment
-	result *error
+	result   *error
+	deferral **APIError
 }
 
 // submitInPieces sends a batch in requests of about pieceBytes, one after another. A narrow link looks like a silent
@@ -154,6 +162,7 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, isAnswere
 			*batch[i].result = rejection
 		case outcome.Status == "retry" && refusal != nil:
 			open, err = append(open, batch[i]), &refusal.APIError
+			*batch[i].deferral = &refusal.APIError
 		default:
 			open, err = append(open, batch[i]), errMisfit
 		}

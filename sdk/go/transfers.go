@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -52,17 +51,19 @@ type Details struct {
 // Refund pays back all or part of a payment.
 type Refund struct {
 	Sale PaymentID
-	// Amount is all that is left, if it is zero.
+	// Amount must be above zero, unless All is set.
 	Amount uint64
 	// To is the sale's payer, if it is zero. That must then be one plain key.
 	To Owner
+	// All refunds all that is left.
+	All bool
 }
 
 // RefusalError says that the index will not make a transfer. That does not use up the key.
 type RefusalError struct {
 	// Code is such as "insufficient_funds" or "key_reused".
 	Code, Message string
-	// PayeesPaid is above zero only for a payout that ran short midway. Fund it, and repeat the call.
+	// PayeesPaid counts the first payees, which have their money. Nobody else has. Fund such a payout, and repeat the call.
 	PayeesPaid int
 }
 
@@ -71,7 +72,7 @@ func (e *RefusalError) Error() string { return fmt.Sprintf("%s (%s)", e.Message,
 // Transfers moves money between owners. Any number of goroutines and servers may repeat a call with its key, for 30 days,
 // and it pays once. The index's token needs the scopes `pay` and `feed`.
 //
-// A call returns once the payment is final. A [*RefusalError] says why nothing was paid. After any other error, or a
+// A call returns once the payment is final. A [*RefusalError] says who was paid, if anybody. After any other error, or a
 // crash, repeat the call with the same key. It gives [ErrInDoubt] when its context ends, or after a minute without progress.
 type Transfers struct {
 	client *Client
@@ -114,14 +115,18 @@ func only(ids []PaymentID, err error) (PaymentID, error) {
 	return ids[0], nil
 }
 
-// carryOut keeps no state that matters: the index fixes one body for each key, and two copies of a body are one payment.
+// carryOut keeps no state between calls: the index fixes one body for each key, and two copies of a body are one payment.
 func (t *Transfers) carryOut(ctx context.Context, from Account, o *order) ([]PaymentID, error) {
+	if o.Asset == "" && t.index.asset != "" {
+		return nil, fmt.Errorf("the index is of %s, and the transfer's details name no asset", t.index.asset)
+	}
+	c := &call{order: o, from: from, accepted: map[PaymentID]bool{}, reason: "no body was accepted"}
 	for {
 		patient, cancel := context.WithTimeout(ctx, transferPatience)
-		ids, err := t.advance(patient, from, o)
+		ids, err := t.advance(patient, c)
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
-			return nil, fmt.Errorf("%w, so repeat the transfer with the same key: %w", ErrInDoubt, err)
+			return nil, c.inDoubt(err)
 		}
 		if err != nil || ids != nil {
 			return ids, err
@@ -130,73 +135,36 @@ func (t *Transfers) carryOut(ctx context.Context, from Account, o *order) ([]Pay
 }
 
 // advance returns once the order is paid, or else with no IDs once a part of it is.
-func (t *Transfers) advance(ctx context.Context, from Account, o *order) ([]PaymentID, error) {
+func (t *Transfers) advance(ctx context.Context, c *call) ([]PaymentID, error) {
 	ledger, err := t.checkedLedger(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for {
-		step, err := t.ask(ctx, o)
+		step, err := t.ask(ctx, c.order)
 		if err != nil {
 			return nil, err
 		}
-		pause, why := time.Duration(step.RetryAfterMs)*time.Millisecond, step.Reason
+		pause := afterARace
 		switch step.State {
 		case "paid":
 			return step.Payments, nil
-		case "refused":
-			step.Error.PayeesPaid = step.PayeesPaid
-			return nil, &step.Error
-		case "sign":
-			signed, err := signAll(*ledger, from, o, step.Bodies)
+		case "wait":
+			pause, c.reason = time.Duration(step.RetryAfterMs)*time.Millisecond, step.Reason
+		default:
+			bodies, err := c.toSubmit(*ledger, step)
 			if err != nil {
 				return nil, err
 			}
-			failures := t.client.SubmitAll(ctx, signed)
-			before := len(o.accepted)
-			pause, why = afterARace, "the index has yet to hear of an accepted payment"
-			for i, failure := range failures {
-				switch {
-				case failure == nil && int(step.Bodies[i].Count) == len(o.payees):
-					return []PaymentID{signed[i].id}, nil
-				case failure == nil:
-					o.accepted[signed[i].id] = true
-				case hasLostARace(failure):
-					why = failure.Error()
-				default:
-					return nil, failure
-				}
-			}
-			if len(o.accepted) > before {
-				return nil, nil
+			before := len(c.accepted)
+			if ids, err := c.submit(ctx, t.client, bodies); ids != nil || err != nil || len(c.accepted) > before {
+				return ids, err
 			}
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w, after: %s", ctx.Err(), why)
+		if !sleep(ctx, pause) {
+			return nil, ctx.Err()
 		}
 	}
-}
-
-// hasLostARace says whether the index makes another body, once it has heard of this rejection too.
-func hasLostARace(failure error) bool {
-	rejection, ok := errors.AsType[*RejectionError](failure)
-	return ok && slices.Contains([]string{"spent_or_missing", "expired", "maybe_lost"}, rejection.Code)
-}
-
-func signAll(ledger Ledger, from Account, o *order, offers []offer) ([]*SignedPayment, error) {
-	payments, err := o.checkAll(offers...)
-	if err != nil {
-		return nil, err
-	}
-	signed := make([]*SignedPayment, len(payments))
-	for i, payment := range payments {
-		if signed[i], err = payment.SignWith(ledger, []*Policy{from.Policy}, from.Signers...); err != nil {
-			return nil, err
-		}
-	}
-	return signed, nil
 }
 
 type step struct {

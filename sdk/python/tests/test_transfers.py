@@ -137,3 +137,10 @@ def test_without_the_index_a_transfer_is_in_doubt(cluster: Cluster) -> None:
         index = Index(f"http://127.0.0.1:{silent.getsockname()[1]}", deadline_s=0.2)
         with index, pytest.raises(InDoubt, match="with the same key"):
             Transfers(client, index, deadline_s=0.5).transfer(alice, alice.address, 1, key="a")
+
+
+def test_a_named_cluster_is_not_paired_with_the_local_index(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TOLLGATE_ENDPOINTS", "https://pay.example.com:7400")
+    monkeypatch.delenv("TOLLGATE_INDEX", raising=False)
+    with pytest.raises(ValueError, match="TOLLGATE_INDEX"):
+        Index()

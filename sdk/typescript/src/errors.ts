@@ -10,8 +10,10 @@ export class RejectedError extends TollgateError {
     message: string,
     /** The position of the input at fault. */
     readonly input?: number,
+    /** The cause is the last reason to retry that a node gave before, if any did. */
+    options?: ErrorOptions,
   ) {
-    super(message);
+    super(message, options);
   }
 }
 
@@ -40,7 +42,7 @@ export class RefusedError extends TollgateError {
     /** Such as `insufficient_funds` or `key_reused`. */
     readonly code: string,
     message: string,
-    /** It is above zero only for a payout that ran short midway. Fund it, and repeat the call. */
+    /** So many of the first payees have their money, and nobody else. Fund such a payout, and repeat the call. */
     readonly payeesPaid: number,
   ) {
     super(message);

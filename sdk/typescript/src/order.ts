@@ -61,7 +61,7 @@ function check(order: Order, { body, first, count }: Offer): Payment {
     [...inputs, ...outputs.slice(count)].every(
       ({ owner, asset = "" }) => owner === order.payer && asset === order.asset,
     ) &&
-    (count === 0 || (key === hash.slice(0, 32) && order.reference.equals(reference)));
+    (count === 0 ? outputs.length < inputs.length : key === hash.slice(0, 32) && order.reference.equals(reference));
   if (!isRight) throw new TollgateError(WRONG);
   return payment;
 }

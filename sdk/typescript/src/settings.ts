@@ -21,6 +21,8 @@ export const INDEX = { variable: "TOLLGATE_INDEX", local: "http://127.0.0.1:1140
 
 /** The endpoints begin at a random one. */
 export function resolve(settings: Settings, service: typeof NODES) {
+  if (!settings.endpoints && !process.env[service.variable] && process.env[NODES.variable])
+    throw new TypeError("TOLLGATE_ENDPOINTS names a cluster, so name its index too, as TOLLGATE_INDEX");
   const fileIn = (variable: string) => process.env[variable] && readFileSync(process.env[variable], "utf8");
   const urls = (settings.endpoints ?? (process.env[service.variable] || service.local).split(",")).map((endpoint) => {
     const url = URL.parse(endpoint);

@@ -24,6 +24,12 @@ export type Outcome =
 /** Payments that have no final answer yet, by their positions. */
 type Batch = Map<number, SignedPayment>;
 
+/** What the nodes have said of each payment, by its position. */
+interface Answers {
+  outcomes: Outcome[];
+  lastRetries: Map<number, ErrorJson>;
+}
+
 export async function submitAll(
   transport: Transport,
   payments: readonly SignedPayment[],
@@ -33,7 +39,7 @@ export async function submitAll(
     new Array<Outcome>(payments.length),
     batches([...payments].entries(), { digits: MAX_BATCH_DIGITS }),
   ];
-  const pieceLimit = { digits: MAX_BATCH_DIGITS };
+  const [pieceLimit, answers] = [{ digits: MAX_BATCH_DIGITS }, { outcomes, lastRetries: new Map<number, ErrorJson>() }];
   // Once a whole batch has gone unanswered, no further one is begun.
   let outage: InDoubtError | undefined;
   const work = async () => {
@@ -41,7 +47,7 @@ export async function submitAll(
       const { size } = batch;
       try {
         if (outage) throw outage;
-        await transport.persist(options, (send) => submitInPieces(send, batch, outcomes, pieceLimit));
+        await transport.persist(options, (send) => submitInPieces(send, batch, answers, pieceLimit));
       } catch (cause) {
         const error = outage ?? new InDoubtError(`the payment is in doubt: ${String(cause)}`, { cause });
         if (batch.size === size) outage = error;
@@ -68,28 +74,32 @@ function* batches(payments: Iterable<[number, SignedPayment]>, limit: { digits: 
 }
 
 /**
- * Moves the payments that get a final answer from `batch` to `outcomes`, and throws if any is left.
+ * Moves the payments that get a final answer from `batch` to `answers`, and throws if any is left.
  * A narrow link looks like a silent node, so requests shrink when one runs out of time. They grow with prompt answers.
  */
-async function submitInPieces(send: Send, batch: Batch, outcomes: Outcome[], limit: { digits: number }): Promise<void> {
+async function submitInPieces(send: Send, batch: Batch, answers: Answers, limit: { digits: number }): Promise<void> {
   let retry: ErrorJson | undefined;
   for (const piece of batches([...batch], limit)) {
     const digits = [...piece.values()].reduce((sum, { encoded }) => sum + encoded.length, 0);
     const beganMs = performance.now();
     try {
-      retry = (await submitOnce(send, piece, outcomes)) ?? retry;
+      retry = (await submitOnce(send, piece, answers)) ?? retry;
     } catch (error) {
       if (error instanceof LateError) limit.digits = Math.max(MIN_PIECE_DIGITS, digits / 4);
       throw error;
     }
     if (performance.now() - beganMs < ANSWER_WITHIN_MS / 4) limit.digits = Math.max(limit.digits, 2 * digits);
-    for (const position of piece.keys()) if (outcomes[position]) batch.delete(position);
+    for (const position of piece.keys()) if (answers.outcomes[position]) batch.delete(position);
   }
   if (batch.size > 0) throw retry ? apiError(retry) : misfit();
 }
 
 /** Writes the final answers to `outcomes`, and gives the node's reason if it asks for a retry. */
-async function submitOnce(send: Send, piece: Batch, outcomes: Outcome[]): Promise<ErrorJson | undefined> {
+async function submitOnce(
+  send: Send,
+  piece: Batch,
+  { outcomes, lastRetries }: Answers,
+): Promise<ErrorJson | undefined> {
   const sent = [...piece];
   const reply = (await send("/v1/batches", { payments: sent.map(([, { encoded }]) => ({ encoded })) })) as {
     outcomes?: { id?: string; status?: string; error?: ErrorJson }[];
@@ -98,12 +108,14 @@ async function submitOnce(send: Send, piece: Batch, outcomes: Outcome[]): Promis
   let retry: ErrorJson | undefined;
   sent.forEach(([position, payment], nth) => {
     const { id, status, error } = reply.outcomes?.[nth] ?? {};
-    if (status === "retry") retry = error;
+    if (status === "retry" && error) lastRetries.set(position, (retry = error));
     // A payment that the node cannot decode has no ID.
     if (id === undefined ? status !== "rejected" : id !== payment.id) return;
     if (status === "accepted") outcomes[position] = { status };
-    if (status === "rejected" && error)
-      outcomes[position] = { status, error: new RejectedError(error.code, error.message, error.input) };
+    if (status !== "rejected" || !error) return;
+    const before = lastRetries.get(position);
+    const options = before && { cause: apiError(before) };
+    outcomes[position] = { status, error: new RejectedError(error.code, error.message, error.input, options) };
   });
   return retry;
 }

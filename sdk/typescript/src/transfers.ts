@@ -1,14 +1,15 @@
 // The index fixes one body for each key, and two copies of a body are one payment. So a transfer only asks, checks,
-// signs and submits. It keeps no state, and may be stopped at any point.
+// signs and submits. It keeps no state between calls, and may be stopped at any point.
 
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ASSET_RULE, isAsset, ofAsset } from "./assets.js";
+import { Call, type Step } from "./call.js";
 import { Client } from "./client.js";
-import { InDoubtError, RefusedError, TollgateError, UnavailableError } from "./errors.js";
-import { checkAll, type Offer, type Order } from "./order.js";
+import { InDoubtError, TollgateError, UnavailableError } from "./errors.js";
+import type { Order } from "./order.js";
 import { formatAddress, fromHex, toOwner } from "./owners.js";
-import type { Ledger } from "./payment.js";
+import type { Ledger, Payment } from "./payment.js";
 import { Policy } from "./policy.js";
 import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
 import type { Signer } from "./signer.js";
@@ -16,8 +17,6 @@ import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
 
 /** It outlasts the wait of an index that has lost its database. */
 const PATIENCE_MS = 60_000;
-/** After these, the index makes another body once it has heard so too. */
-const LOST_A_RACE = ["spent_or_missing", "expired", "maybe_lost"];
 const AFTER_A_RACE_MS = 250;
 const INDEX_WAITS_MS = 10_000;
 
@@ -42,16 +41,10 @@ export interface RefundOptions extends Omit<TransferOptions, "reference"> {
   to?: string;
 }
 
-type Step =
-  | { state: "paid"; payments: string[] }
-  | { state: "sign"; bodies: Offer[] }
-  | { state: "wait"; reason: string; retry_after_ms: number; after?: string }
-  | { state: "refused"; error: { code: string; message: string }; payees_paid: number };
-
 /**
  * Moves money between owners. Any number of tasks and servers may repeat a call with its key, for 30 days, and it pays once.
  *
- * A call resolves once the payment is final. `RefusedError` says why nothing was paid. After any other error, or a crash,
+ * A call resolves once the payment is final. `RefusedError` says who was paid, if anybody. After any other error, or a crash,
  * repeat the call with the same key. It throws `InDoubtError` when its signal ends, or after a minute without progress.
  */
 export class Transfers {
@@ -109,22 +102,15 @@ export class Transfers {
       throw new TypeError("a transfer's key is 1 to 255 bytes of UTF-8");
     if (!isAsset(asset)) throw new TypeError(ASSET_RULE);
     const account = "keyName" in from ? { policy: Policy.parse(from.keyName), signers: [from] } : from;
-    const order = { ...what, payer: account.policy.owner, key, asset };
-    const accepted = new Set<string>();
+    const call = new Call({ ...what, payer: account.policy.owner, key, asset });
     for (;;) {
       const late = new AbortController();
       const timer = setTimeout(() => late.abort(), PATIENCE_MS);
       try {
-        const ids = await this.#advance(
-          account,
-          order,
-          accepted,
-          signal ? AbortSignal.any([signal, late.signal]) : late.signal,
-        );
+        const ids = await this.#advance(account, call, signal ? AbortSignal.any([signal, late.signal]) : late.signal);
         if (ids) return ids;
       } catch (cause) {
-        if (!(cause instanceof UnavailableError || cause instanceof InDoubtError)) throw cause;
-        throw new InDoubtError(`repeat the transfer with the same key: ${cause.message}`, { cause });
+        throw cause instanceof UnavailableError || cause instanceof InDoubtError ? call.inDoubt(cause) : cause;
       } finally {
         clearTimeout(timer);
       }
@@ -132,36 +118,28 @@ export class Transfers {
   }
 
   /** Resolves once the order is paid, or else with no IDs once a part of it is. */
-  async #advance(
-    { policy, signers }: Account,
-    order: Order,
-    accepted: Set<string>,
-    signal: AbortSignal,
-  ): Promise<string[] | undefined> {
-    const ledger = (this.#ledger ??= await this.#checkedLedger(signal));
+  async #advance({ policy, signers }: Account, call: Call, signal: AbortSignal): Promise<string[] | undefined> {
+    const [ledger, { order }] = [(this.#ledger ??= await this.#checkedLedger(signal)), call];
     const item = { from: formatAddress(order.payer), key: order.key, ...ofAsset(order.asset), ...order.terms };
-    for (let after: string | undefined; ;) {
-      const step = await this.#ask({ ...item, after }, signal);
+    const sign = (payment: Payment) => payment.signWith(ledger, signers, [policy]);
+    for (;;) {
+      const step = await this.#ask({ ...item, after: call.after }, signal);
       if (step.state === "paid") return step.payments;
-      if (step.state === "refused") throw new RefusedError(step.error.code, step.error.message, step.payees_paid);
-      let [pauseMs, why] = [AFTER_A_RACE_MS, "the index has yet to hear of an accepted payment"];
-      if (step.state === "wait") [pauseMs, why, after] = [step.retry_after_ms, step.reason, step.after ?? after];
+      if (step.state === "wait") [call.reason, call.after] = [step.reason, step.after ?? call.after];
       else {
-        const payments = checkAll(order, step.bodies);
-        const signed = await Promise.all(payments.map((it) => it.signWith(ledger, signers, [policy])));
-        const outcomes = await this.#client.submitAll(signed, { signal });
-        const before = accepted.size;
-        for (const [at, outcome] of outcomes.entries()) {
-          if (outcome.status === "accepted") {
-            if (step.bodies[at]!.count === order.payees.length) return [signed[at]!.id];
-            accepted.add(signed[at]!.id);
-          } else if (outcome.status === "rejected" && LOST_A_RACE.includes(outcome.error.code))
-            why = outcome.error.message;
-          else throw outcome.error;
+        const bodies = await unlessAborted(call.toSubmit(step, sign), signal);
+        const payments = bodies.map((it) => it.signed);
+        let hasAdvanced = false;
+        for (const [at, outcome] of (await this.#client.submitAll(payments, { signal })).entries()) {
+          const body = bodies[at]!;
+          if (outcome.status === "accepted" && body.count === order.payees.length) return [body.signed.id];
+          if (call.note(body, outcome)) hasAdvanced = true;
         }
-        if (accepted.size > before) return undefined;
+        if (hasAdvanced) return undefined;
       }
-      await sleep(pauseMs, undefined, { signal }).catch(() => Promise.reject(new InDoubtError(why)));
+      await sleep(step.state === "wait" ? step.retry_after_ms : AFTER_A_RACE_MS, undefined, { signal }).catch(() =>
+        Promise.reject(new InDoubtError("time ran out")),
+      );
     }
   }
 
@@ -169,6 +147,8 @@ export class Transfers {
     return this.#index.persist({ signal }, async (send) => {
       const step = ((await send("/v1/transfers", { transfers: [item] })) as { results?: Step[] }).results?.[0];
       if (!step || !["paid", "sign", "wait", "refused"].includes(step.state)) throw misfit();
+      if ((step.state === "paid" && !step.payments.length) || (step.state === "sign" && !step.bodies.length))
+        throw misfit();
       return step;
     });
   }
@@ -181,6 +161,15 @@ export class Transfers {
     if (about.ledger !== ledger.id) throw new TollgateError(`the index is of another ledger, ${about.ledger}`);
     return ledger;
   }
+}
+
+function unlessAborted<T>(signing: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(new InDoubtError("the signer is silent"));
+    if (signal.aborted) giveUp();
+    signal.addEventListener("abort", giveUp);
+    void signing.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
+  });
 }
 
 function positive(amount: bigint): bigint {

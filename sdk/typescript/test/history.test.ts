@@ -52,3 +52,10 @@ test("a wait that ends during its first poll knows where the index began", async
   const ended = index.waitForInvoice({ ledger, address: shop, reference: "a" }, { signal: wait.signal });
   await assert.rejects(ended, { name: "MaybePaidEarlierError" });
 });
+
+test("a named cluster is not paired with the local index", (t) => {
+  const before = process.env;
+  t.after(() => (process.env = before));
+  process.env = { TOLLGATE_ENDPOINTS: "https://pay.example.com:7400" };
+  assert.throws(() => new Index(), /TOLLGATE_INDEX/);
+});

@@ -27,7 +27,7 @@ pub(crate) struct Caller {
 #[derive(Default)]
 pub(crate) struct Trouble {
     last: Option<(String, TryError)>,
-    last_retry: Option<RetryReason>,
+    pub last_retry: Option<RetryReason>,
 }
 
 impl Trouble {

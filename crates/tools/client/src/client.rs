@@ -8,11 +8,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinStatus, DEFAULT_LIFETIME, Expiry, Input, Ledger, MAX_SIGNED_BYTES,
-    Output, PaymentId, PaymentStatus, RejectReason, Rejection, SignedPayment, Verdict,
+    Output, PaymentId, PaymentStatus, RejectReason, Rejection, RetryReason, SignedPayment, Verdict,
 };
 
 use crate::calls::{Calls, Trouble};
@@ -35,6 +36,11 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self { deadline: Duration::from_secs(30), patience: Duration::from_secs(4) }
     }
+}
+
+/// A century is as good as for ever, and can be added to any instant.
+pub(crate) fn bounded(deadline: Duration) -> Duration {
+    deadline.min(Duration::from_secs(100 * 365 * 86_400))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,6 +126,7 @@ impl Client {
         if endpoints.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
+        let timeouts = Timeouts { deadline: bounded(timeouts.deadline), ..timeouts };
         let seat = (links > 1).then(rand::random);
         let policy = Policy::Balanced { order: (0..endpoints.len()).collect(), links, seat };
         let shared = ClientState {
@@ -134,7 +141,7 @@ impl Client {
 
     /// The same client, with another deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Self { timeouts: Timeouts { deadline, ..self.timeouts }, ..self.clone() }
+        Self { timeouts: Timeouts { deadline: bounded(deadline), ..self.timeouts }, ..self.clone() }
     }
 
     /// The same client, with another [patience](Timeouts::patience) for its unary calls.
@@ -188,13 +195,26 @@ impl Client {
     /// Submits a payment. `Ok` means that it is accepted, for good. This never signs anything, so however late it is
     /// called again, the payment happens once.
     pub async fn submit(&self, payment: &SignedPayment) -> Result<(), Error> {
-        self.submit_bytes(payment.bytes().clone())
-            .await
-            .inspect_err(|error| self.learn_time(payment.id(), error))
+        self.submit_noting(payment).await.0
+    }
+
+    /// Also gives the last reason to retry that a node gave, if any did.
+    pub(crate) async fn submit_noting(
+        &self,
+        payment: &SignedPayment,
+    ) -> (Result<(), Error>, Option<RetryReason>) {
+        let trouble = Arc::default();
+        let outcome = self.send(payment.bytes().clone(), &trouble).await;
+        let deferral = trouble.lock().last_retry;
+        (outcome.inspect_err(|error| self.learn_time(payment.id(), error)), deferral)
     }
 
     /// Submits a payment that was encoded elsewhere.
     pub async fn submit_bytes(&self, payment: Bytes) -> Result<(), Error> {
+        self.send(payment, &Arc::default()).await
+    }
+
+    async fn send(&self, payment: Bytes, trouble: &Arc<Mutex<Trouble>>) -> Result<(), Error> {
         // Refuse an oversized payment here. It might not fit in a batch, and would then end the stream that other calls
         // share.
         if payment.len() > MAX_SIGNED_BYTES {
@@ -205,7 +225,7 @@ impl Client {
             ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(Err(Error::Rejected(rejection))),
             _ => None,
         };
-        self.ask(ClientRequest::Submit(payment), read, Error::InDoubt).await?
+        self.ask(ClientRequest::Submit(payment), read, Error::InDoubt, trouble).await?
     }
 
     pub async fn status(&self, payment: PaymentId) -> Result<PaymentState, Error> {
@@ -213,7 +233,7 @@ impl Client {
             ClientResponse::Status(status) => PaymentState::of(status).ok(),
             _ => None,
         };
-        self.ask(ClientRequest::Status(payment), read, Error::Unavailable).await
+        self.ask(ClientRequest::Status(payment), read, Error::Unavailable, &Arc::default()).await
     }
 
     /// `false` means that the payment is not accepted so far. [`Client::status`] also tells whether it may still be
@@ -233,7 +253,7 @@ impl Client {
             }
             _ => None,
         };
-        self.ask(ClientRequest::Coin(coin), read, Error::Unavailable).await
+        self.ask(ClientRequest::Coin(coin), read, Error::Unavailable, &Arc::default()).await
     }
 
     /// Gives the key this value unless it has one, and returns the first, or `None` once the key has expired. Like a
@@ -254,10 +274,9 @@ impl Client {
         request: ClientRequest<Bytes>,
         read: fn(ClientResponse) -> Option<T>,
         give_up: fn(String) -> Error,
+        trouble: &Arc<Mutex<Trouble>>,
     ) -> Result<T, Error> {
-        let trouble = Arc::default();
-        match timeout(self.timeouts.deadline, self.shared.calls.ask(request, Some(Arc::clone(&trouble))))
-            .await
+        match timeout(self.timeouts.deadline, self.shared.calls.ask(request, Some(Arc::clone(trouble)))).await
         {
             Ok(Ok(response)) => read(response).ok_or_else(|| give_up("a response matches no request".into())),
             Ok(Err(ConnectionError::Denied(why))) => Err(Error::Denied(why)),

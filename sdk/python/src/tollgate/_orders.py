@@ -78,6 +78,7 @@ class Order:
                 owner not in (None, output.owner) or amount not in (None, output.amount)
                 for (owner, amount), output in zip(wanted, paid, strict=True)
             )
+            or (not count and len(change) >= len(payment.inputs))
             or (count and (payment.key, payment.reference) != (key, self.reference))
         ):
             raise RequestError(_WRONG)

@@ -100,7 +100,7 @@ class Transport:
     def __init__(
         self, urls: list[str], settings: Settings, deadline_s: float, patience_s: float, links: int
     ) -> None:
-        self._deadline_s, self._patience_s = deadline_s, patience_s
+        self.deadline_s, self._patience_s = deadline_s, patience_s
         self._connect = partial(_Connections, urls, links, settings.token, settings.tls)
         self._by_process = {os.getpid(): self._connect()}
 
@@ -128,7 +128,7 @@ class Transport:
         self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable], at_most_s: float = math.inf
     ) -> T:
         """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
-        deadline = time.monotonic() + min(self._deadline_s, at_most_s)
+        deadline = time.monotonic() + min(self.deadline_s, at_most_s)
         failures, why = 0, "the client has too many requests open"
         answered: TryError | None = None
         while place := self._balancer.take(failures > 0, deadline):
@@ -136,9 +136,9 @@ class Transport:
             timeout_s = min(self._patience_s, max(deadline - sent, _FIRST_PAUSE_S))
             try:
                 result = attempt(self._sender(peer, timeout_s))
-            except Rejected:
+            except Rejected as rejected:
                 self._balancer.note_answer(peer, sent, failures > 0)
-                raise
+                raise rejected from answered
             except TryError as failed_try:
                 failures, why = failures + 1, f"{peer.url}: {failed_try.why}"
                 # The deadline usually cuts the last try short, and that alone would explain nothing.

@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
@@ -112,7 +113,9 @@ class Client:
     @cached_property
     def ledger(self) -> Ledger:
         """The identity of the ledger, which signing needs. It is cached, so a new issuer or asset needs a new client."""
+        return self._ask_for_ledger(math.inf)
 
+    def _ask_for_ledger(self, at_most_s: float) -> Ledger:
         def read(reply: Json) -> Ledger:
             match reply:
                 case {"id": str(ledger_id), "issuer": str(issuer)}:
@@ -131,7 +134,7 @@ class Client:
                     return Ledger(ledger_id, issuer, None if current == issuer else current, tuple(assets))
             raise unexpected(reply)
 
-        return self._look_up("/v1/ledger", read)
+        return self._look_up("/v1/ledger", read, at_most_s)
 
     def expiry(self, lifetime_s: int = DEFAULT_LIFETIME_S) -> int:
         """The expiry for a payment that is signed now. It also consults a node's clock, in case ours is wrong."""
@@ -154,6 +157,17 @@ class Client:
         It takes all of `payments` before it sends any. So if making one raises an error, nothing was sent.
         """
         return [outcome for batch in list(_batches(payments)) for outcome in self._submit_batch(batch)]
+
+    def _submit_until(self, payments: Sequence[SignedPayment], deadline: float) -> list[TollgateError | None]:
+        """Like `submit_all`, but it also ends at this monotonic time."""
+        if len(payments) != 1 or deadline - time.monotonic() < self._transport.deadline_s:
+            return [it for batch in _batches(payments) for it in self._submit_batch(batch, deadline=deadline)]
+        try:
+            # This travels in a batch with the payments of other threads.
+            self.submit(payments[0])
+        except TollgateError as failed:
+            return [failed]
+        return [None]
 
     def status(self, payment_id: str) -> Status:
         check_hex(payment_id, "a payment ID")
@@ -299,7 +313,10 @@ class Client:
             raise
 
     def _submit_batch(
-        self, payments: Sequence[SignedPayment], on_final: Settle = lambda *_: None
+        self,
+        payments: Sequence[SignedPayment],
+        on_final: Settle = lambda *_: None,
+        deadline: float = math.inf,
     ) -> list[TollgateError | None]:
         final: dict[int, Rejected | None] = {}
         try_errors: dict[int, TryError] = {}
@@ -311,6 +328,8 @@ class Client:
                     try_errors[i] = failed
                 else:
                     final[i] = failed
+                    if failed:
+                        failed.__cause__ = try_errors.get(i)
                     if isinstance(failed, Expired):
                         self._clock.heard_expired(payments[i].payment.expiry)
                     elif isinstance(failed, MaybeLost):
@@ -321,7 +340,7 @@ class Client:
 
         ending: TollgateError | None = None
         try:
-            self._transport.persist(submit_the_rest, InDoubt)
+            self._transport.persist(submit_the_rest, InDoubt, deadline - time.monotonic())
         except (InDoubt, Denied, RequestError) as error:
             ending = error
 
@@ -335,8 +354,8 @@ class Client:
     def _node_time(self) -> int:
         def read(reply: Json) -> int:
             match reply:
-                case {"time": int(time)}:
-                    return time
+                case {"time": int(unix_s)}:
+                    return unix_s
             raise unexpected(reply)
 
         return self._look_up("/v1/ledger", read)

@@ -59,7 +59,7 @@ class Unavailable(_Unanswered):
 class Refused(TollgateError):
     """The index will not make this transfer, as for `insufficient_funds` or `key_reused`. That does not use up the key.
 
-    `payees_paid` is above zero only for a payout that ran short midway. Fund it, and repeat the call.
+    The first `payees_paid` payees have their money, and nobody else. Fund such a payout, and repeat the call.
     """
 
     def __init__(self, code: str, message: str, payees_paid: int = 0) -> None:

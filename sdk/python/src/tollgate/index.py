@@ -32,8 +32,9 @@ _POLL_S, _ANSWER_S = 10, 4
 class Index:
     """Retries and fails over as `Client` does. Each answer counts every payment that was acked before the call.
 
-    `urls` defaults to TOLLGATE_INDEX, or else to the index of `tollgate up`. The token needs the `feed` scope for the
-    addresses that it asks about. An answer is about one `asset`, by default the founding one.
+    `urls` defaults to TOLLGATE_INDEX, or else to the index of `tollgate up`, unless TOLLGATE_ENDPOINTS names a cluster.
+    The token needs the `feed` scope for the addresses that it asks about.
+    An answer is about one `asset`, by default the founding one.
     A time is a date in UTC, an RFC 3339 time or Unix microseconds.
     """
 
@@ -45,6 +46,8 @@ class Index:
         ca: str | os.PathLike[str] | None = None,
         deadline_s: float = 30,
     ) -> None:
+        if urls is None and os.environ.get("TOLLGATE_ENDPOINTS") and not os.environ.get("TOLLGATE_INDEX"):
+            raise ValueError("TOLLGATE_ENDPOINTS names a cluster, so name its index too, as TOLLGATE_INDEX")
         settings = Settings(
             os.environ.get("TOLLGATE_INDEX", LOCAL_INDEX) if urls is None else urls, token, ca
         )
@@ -63,7 +66,10 @@ class Index:
 
     @cached_property
     def ledger_id(self) -> str:
-        return str(self._ask("/v1/index?any_database=true")["ledger"])
+        return self._ask_for_ledger_id(math.inf)
+
+    def _ask_for_ledger_id(self, at_most_s: float) -> str:
+        return str(self._ask("/v1/index?any_database=true", at_most_s)["ledger"])
 
     def balance(self, address: str, *, at: str | int | None = None, asset: str = "") -> int:
         """Now, or after the payments up to and including `at`."""
@@ -157,7 +163,7 @@ class Index:
             raise ValueError("that payment is not from others to this address")
         order = Order.of_refund(paid.address, paid.id, amount, to, secrets.token_hex(16), paid.asset)
         try:
-            offer = self._next_step(order, None, time.monotonic() + self._deadline_s)[0]["bodies"][0]
+            offer = self._next_step(order, time.monotonic() + self._deadline_s)["bodies"][0]
         except Refused as refusal:
             error = {"insufficient_funds": InsufficientFunds, "before_start": RequestError}.get(
                 refusal.code, ValueError
@@ -171,23 +177,30 @@ class Index:
         expiry = min(body.expiry, expiry or body.expiry)
         return Payment.transfer(body.inputs, body.outputs, body.reference, expiry=expiry)
 
-    def _next_step(self, order: Order, after: str | None, deadline: float) -> tuple[Json, str | None]:
-        """Waits until the order is paid, or has bodies to sign. `after` carries what the index has said to this call."""
+    def _ask_about(self, order: Order, after: str | None, deadline: float) -> Json:
+        """`after` carries what the index has said to this call."""
 
         def ask(send: Send) -> Json:
             item = order.item | ({"after": after} if after else {})
             match reply := send("/v1/transfers", {"transfers": [item]}):
+                case {"results": [{"state": "paid", "payments": []} | {"state": "sign", "bodies": []}]}:
+                    pass
                 case {"results": [{"state": "paid" | "sign" | "wait" | "refused"} as result]}:
                     return dict(result)
             raise unexpected(reply)
 
+        return self._transport.persist(ask, Unavailable, deadline - time.monotonic())
+
+    def _next_step(self, order: Order, deadline: float) -> Json:
+        """Waits until the order is paid, or has bodies to sign."""
+        after = None
         while True:
-            result = self._transport.persist(ask, Unavailable, deadline - time.monotonic())
+            result = self._ask_about(order, after, deadline)
             after = result.get("after", after)
             if result["state"] == "refused":
                 raise Refused(result["error"]["code"], result["error"]["message"], result["payees_paid"])
             if result["state"] != "wait":
-                return result, after
+                return result
             time.sleep(result["retry_after_ms"] / 1000)
             if time.monotonic() >= deadline:
                 raise Unavailable(result["reason"])
@@ -234,8 +247,8 @@ class Index:
             raise RequestError("the index knows no assets, so upgrade it")
         return reply
 
-    def _ask(self, path: str) -> Json:
-        return self._transport.persist(lambda send: send(path, None), Unavailable)
+    def _ask(self, path: str, at_most_s: float = math.inf) -> Json:
+        return self._transport.persist(lambda send: send(path, None), Unavailable, at_most_s)
 
 
 def _path(address: str, route: str) -> str:

@@ -82,7 +82,7 @@ pub struct Index {
     endpoint: Endpoint,
     http: reqwest::Client,
     deadline: Duration,
-    asset: Asset,
+    pub(crate) asset: Asset,
 }
 
 /// The reference that marks a refund of this payment. A whole ID would not fit.
@@ -104,7 +104,7 @@ impl Index {
 
     /// The time limit for one request, with all its retries.
     pub fn with_deadline(self, deadline: Duration) -> Self {
-        Self { deadline, ..self }
+        Self { deadline: crate::client::bounded(deadline), ..self }
     }
 
     pub async fn check_ledger(&self, expected: LedgerId) -> Result<(), IndexError> {

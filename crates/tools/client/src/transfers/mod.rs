@@ -1,24 +1,25 @@
 //! Moving money between owners, once for each key.
 //!
 //! The index fixes one body for each key, and two copies of a body are one payment. So a call only asks, checks, signs and
-//! submits. It keeps no state, and may be dropped at any point.
+//! submits. It keeps no state between calls, and may be dropped at any point.
 
+mod call;
 mod gatherer;
 mod order;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use thiserror::Error;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout_at};
-use tollgate_payment::{Address, Amount, Ledger, PaymentId, RejectReason};
+use tollgate_payment::{Address, Amount, Ledger, PaymentId};
 
 pub(crate) use self::order::{Body, Order};
 pub use self::order::{Details, Refund};
-use self::{gatherer::Gatherer, order::Answer};
+use self::{call::Call, gatherer::Gatherer, order::Answer};
+use crate::client::bounded;
 use crate::index::{Failure, Index, IndexError};
 use crate::{Account, AccountError, Client, Error};
 
@@ -35,7 +36,7 @@ pub enum TransferError {
     Refused {
         code: String,
         message: String,
-        /// It is above zero only for a payout that ran short midway. Fund it, and repeat the call.
+        /// So many of the first payees have their money, and nobody else. Fund such a payout, and repeat the call.
         payees_paid: usize,
     },
     #[error("{0}")]
@@ -83,7 +84,7 @@ impl Transfers {
 
     /// How long a call may go without progress, instead of a minute.
     pub fn with_deadline(self, deadline: Duration) -> Self {
-        Self { deadline, ..self }
+        Self { deadline: bounded(deadline), ..self }
     }
 
     /// Pays one address.
@@ -118,32 +119,49 @@ impl Transfers {
     }
 
     async fn carry_out(&self, from: &Account, mut order: Order) -> Result<Vec<PaymentId>, TransferError> {
-        let (mut deadline, mut accepted) = (Instant::now() + self.deadline, HashSet::new());
+        if order.asset.is_founding() && !self.index.asset.is_founding() {
+            return Err(TransferError::Invalid(
+                "the index is of one asset, and the transfer's details name none",
+            ));
+        }
+        let mut call = Call::default();
+        self.advance(from, &mut order, &mut call).await.map_err(|error| call.explain(error))
+    }
+
+    async fn advance(
+        &self,
+        from: &Account,
+        order: &mut Order,
+        call: &mut Call,
+    ) -> Result<Vec<PaymentId>, TransferError> {
+        let mut deadline = Instant::now() + self.deadline;
+        let ledger = self.ledger(deadline).await?;
         loop {
-            let ledger = self.ledger(deadline).await?;
-            let bodies = match self.next_step(&mut order, deadline).await? {
-                Step::Paid(ids) => return Ok(ids),
-                Step::Sign(bodies) => bodies,
+            let bodies = match self.next_step(order, deadline).await {
+                Ok(Step::Paid(ids)) => return Ok(ids),
+                Ok(Step::Sign(bodies)) => timeout_at(deadline, call.sign(from, ledger, bodies))
+                    .await
+                    .map_err(|_| in_doubt("the signer is silent"))??,
+                Err(refusal @ TransferError::Refused { payees_paid, .. }) => {
+                    Some(call.paying(&(payees_paid..usize::MAX)))
+                        .filter(|it| !it.is_empty())
+                        .ok_or(refusal)?
+                }
+                Err(error) => return Err(error),
             };
-            let signed = try_join_all(bodies.iter().map(|it| from.sign(ledger, it.payment.clone())));
-            let signed =
-                timeout_at(deadline, signed).await.map_err(|_| in_doubt("the signer is silent"))??;
             let client =
                 self.client.with_deadline(self.client.timeouts.deadline.min(deadline - Instant::now()));
-            let outcomes = join_all(signed.iter().map(|it| client.submit(it))).await;
-            let (before, mut why): (_, String) =
-                (accepted.len(), "the index has yet to hear of an accepted payment".into());
-            for (body, outcome) in bodies.iter().zip(outcomes) {
-                match outcome {
-                    Ok(()) if body.is_whole => return Ok(vec![body.payment.id()]),
-                    Ok(()) => _ = accepted.insert(body.payment.id()),
-                    Err(error) if may_pass(&error) => why = error.to_string(),
-                    Err(error) => return Err(error.into()),
+            let outcomes = join_all(bodies.iter().map(|it| client.submit_noting(&it.signed))).await;
+            let mut has_advanced = false;
+            for (body, (outcome, deferral)) in bodies.iter().zip(outcomes) {
+                if outcome.is_ok() && body.payees.len() == order.payees() {
+                    return Ok(vec![body.signed.id()]);
                 }
+                has_advanced |= call.note(body, outcome, deferral)?;
             }
-            match accepted.len() > before {
+            match has_advanced {
                 true => deadline = Instant::now() + self.deadline,
-                false => pause(PAUSE, deadline, why).await?,
+                false => pause(PAUSE, deadline, "time ran out").await?,
             }
         }
     }
@@ -194,16 +212,6 @@ impl Transfers {
         };
         let ledger = timeout_at(deadline, self.ledger.get_or_try_init(fetch)).await;
         ledger.map_err(|_| in_doubt("the nodes or the index do not answer"))?.copied()
-    }
-}
-
-/// Whether the failure is only that of one body, or of one try.
-fn may_pass(error: &Error) -> bool {
-    use RejectReason::{Expired, MaybeLost, SpentOrMissing};
-    match error {
-        Error::Rejected(why) => matches!(why.reason, SpentOrMissing | Expired | MaybeLost),
-        Error::InDoubt(_) | Error::Unavailable(_) => true,
-        Error::Denied(_) => false,
     }
 }
 

@@ -3,6 +3,7 @@
 //! The index holds no key, so a body is safe to sign only once it is known to pay what was asked, and nobody else.
 
 use std::collections::HashSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -70,7 +71,7 @@ pub(crate) struct Order {
     from: Address,
     key: String,
     #[serde(skip_serializing_if = "Asset::is_founding")]
-    asset: Asset,
+    pub(super) asset: Asset,
     #[serde(flatten)]
     terms: Terms,
     /// What the index has last said to this call.
@@ -107,8 +108,8 @@ pub(super) struct Offer {
 #[derive(Debug)]
 pub(crate) struct Body {
     pub payment: Payment,
-    /// Whether it pays all the payees.
-    pub is_whole: bool,
+    /// The positions of those whom it pays. A merge pays nobody.
+    pub payees: Range<usize>,
 }
 
 impl Order {
@@ -137,6 +138,14 @@ impl Order {
         if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
             return Err(TransferError::Invalid("a transfer's key has 1 to 255 bytes"));
         }
+        // The index would refuse the whole request, which has other callers' orders too.
+        let pays_anybody = match &terms {
+            Terms::Payout { to, .. } => to.iter().any(|it| it.address.0.is_weak()),
+            Terms::Refund { refund } => refund.to.is_some_and(|it| it.0.is_weak()),
+        };
+        if pays_anybody {
+            return Err(TransferError::Invalid("anybody can sign for a payee's key"));
+        }
         Ok(Self { from, key, asset, terms, after: None })
     }
 
@@ -151,8 +160,8 @@ impl Order {
     pub(super) fn check_all(&self, offers: Vec<Offer>) -> Result<Vec<Body>, TransferError> {
         let mut paid = HashSet::new();
         let check = |offer: Offer| {
-            let (first, count, body) = (offer.first, u32::from(offer.count), self.check(offer)?);
-            (first..first + count).all(|it| paid.insert(it)).then_some(body).ok_or(TransferError::WrongBody)
+            let body = self.check(offer)?;
+            body.payees.clone().all(|it| paid.insert(it)).then_some(body).ok_or(TransferError::WrongBody)
         };
         offers.into_iter().map(check).collect()
     }
@@ -165,10 +174,15 @@ impl Order {
         let is_right = payment.kind() == PaymentKind::Transfer
             && payment.inputs().all(|it| (it.owner, it.asset) == (payer, self.asset))
             && payment.outputs().skip(count).all(|change| change.owner == payer)
-            && (count == 0
-                || (payment.key().is_some_and(|it| it.to_bytes() == key[..16])
-                    && self.is_paid_by(&payment, first as usize, count)));
-        is_right.then(|| Body { payment, is_whole: count == self.payees() }).ok_or(TransferError::WrongBody)
+            && match count {
+                0 => payment.outputs().count() < payment.inputs().count(),
+                _ => {
+                    payment.key().is_some_and(|it| it.to_bytes() == key[..16])
+                        && self.is_paid_by(&payment, first as usize, count)
+                }
+            };
+        let payees = first as usize..first as usize + count;
+        is_right.then_some(Body { payment, payees }).ok_or(TransferError::WrongBody)
     }
 
     fn is_paid_by(&self, payment: &Payment, first: usize, count: usize) -> bool {

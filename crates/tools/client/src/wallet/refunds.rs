@@ -107,12 +107,12 @@ impl Wallet {
             Err(TransferError::InDoubt(why)) => return Err(WalletError::RefundWaits(why)),
             Err(error) => return Err(error.into()),
         };
-        for Body { payment, is_whole } in bodies {
+        for Body { payment, payees } in bodies {
             // A coin that came after the search can still be received.
             let unseen =
                 Vec::from_iter(payment.inputs().filter(|it| !self.coins().contains(it)).map(|it| it.coin));
             self.holdings.found.extend(unseen);
-            if is_whole {
+            if !payees.is_empty() {
                 return Ok(Some(payment));
             }
             // It only merges the key's coins, and the next search shows whether it has.

@@ -9,6 +9,7 @@ mod restore;
 mod routing;
 mod stub_index;
 mod sweep;
+mod transfer_scripts;
 mod wallet;
 
 use std::collections::{HashMap, HashSet};
@@ -76,6 +77,8 @@ struct StubLedger {
     is_all_a_hole: bool,
     /// The URL of the leader for each first byte of an ID.
     leaders: tollgate_api::Leaders,
+    /// Gives the verdict on each submission, in place of the ledger.
+    judge: Option<Box<dyn FnMut(PaymentId) -> Verdict + Send>>,
 }
 
 impl StubLedger {
@@ -115,6 +118,9 @@ impl StubLedger {
 
     fn submit(&mut self, signed: SignedPayment) -> Verdict {
         let payment = signed.payment();
+        if let Some(judge) = &mut self.judge {
+            return judge(payment.id());
+        }
         if self.accepted.contains(&payment.id()) {
             return Verdict::Accepted;
         }

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Talks to the nodes. Make one, and share it among threads. Each call blocks, and retries and fails
@@ -84,8 +86,16 @@ public final class Client {
    * @return for each, in order, nothing if it is accepted, or else what {@link #submit} would throw
    */
   public List<Optional<TollgateException>> submitAll(List<SignedPayment> list) {
+    return submitAll(list, () -> Deadline.after(patience), refusal -> {});
+  }
+
+  /**
+   * Each batch asks for its deadline. The listener hears every reason to retry that a node gives.
+   */
+  List<Optional<TollgateException>> submitAll(
+      List<SignedPayment> list, Supplier<Deadline> deadlines, Consumer<ApiException> listener) {
     List<Optional<TollgateException>> failures =
-        new Submission(payments, patience, list).run(THREADS);
+        new Submission(payments, deadlines, listener, list).run(THREADS);
     long lostS = 0;
     for (int i = 0; i < failures.size(); i++) {
       if (failures.get(i).orElse(null) instanceof RejectedException rejection) {

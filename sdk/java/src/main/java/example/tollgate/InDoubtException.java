@@ -8,6 +8,10 @@ public final class InDoubtException extends TollgateException {
   private static final long serialVersionUID = 1;
 
   InDoubtException(TollgateException cause) {
-    super("the payment is in doubt: " + cause.getMessage(), cause);
+    this(cause, "");
+  }
+
+  InDoubtException(TollgateException cause, String history) {
+    super("the payment is in doubt: " + cause.getMessage() + history, cause);
   }
 }

@@ -21,6 +21,10 @@ final class Order {
     static Offer of(JsonNode it) {
       return new Offer(Json.text(it, "body"), it.path("first").asInt(), it.path("count").asInt());
     }
+
+    int end() {
+      return first + count;
+    }
   }
 
   /** The item for the index's POST /v1/transfers. */
@@ -106,11 +110,10 @@ final class Order {
       } catch (RejectedException | IllegalArgumentException e) {
         throw wrongBody(e);
       }
-      if (!isRight(offer, payment.fields())
-          || !paid.get(offer.first, offer.first + offer.count).isEmpty()) {
+      if (!isRight(offer, payment.fields()) || !paid.get(offer.first, offer.end()).isEmpty()) {
         throw wrongBody(null);
       }
-      paid.set(offer.first, offer.first + offer.count);
+      paid.set(offer.first, offer.end());
       payments.add(payment);
     }
     return payments;
@@ -133,7 +136,8 @@ final class Order {
             .skip(offer.count)
             .allMatch(change -> change.owner().equals(payer))
         && (offer.count == 0
-            || (keyHash.startsWith(body.keyHex()) && body.referenceHex().equals(referenceHex)));
+            ? body.outputs().size() < body.spent().size()
+            : keyHash.startsWith(body.keyHex()) && body.referenceHex().equals(referenceHex));
   }
 
   private static TollgateException wrongBody(Exception cause) {

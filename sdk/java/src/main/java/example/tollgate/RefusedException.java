@@ -17,7 +17,10 @@ public final class RefusedException extends TollgateException {
     return code;
   }
 
-  /** Is above zero only for a payout that ran short midway. Fund it, and repeat the call. */
+  /**
+   * Counts the first payees, which have their money. Nobody else has. Fund such a payout, and
+   * repeat the call.
+   */
   public int payeesPaid() {
     return payeesPaid;
   }

@@ -3,7 +3,6 @@ package example.tollgate;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpTimeoutException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -16,6 +15,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One list of payments on its way to the ledger, in batches. */
@@ -28,7 +29,8 @@ final class Submission {
   private static final int MIN_PIECE_BYTES = 8 << 10;
 
   private final Transport transport;
-  private final Duration patience;
+  private final Supplier<Deadline> deadlines;
+  private final Consumer<ApiException> listener;
   private final List<SignedPayment> payments;
   // Null until a payment has its final answer, or its batch gives up.
   private final AtomicReferenceArray<Optional<TollgateException>> outcomes;
@@ -37,9 +39,14 @@ final class Submission {
   // Once a whole batch has gone unanswered, no further one is begun.
   private volatile TollgateException outage;
 
-  Submission(Transport transport, Duration patience, List<SignedPayment> payments) {
+  Submission(
+      Transport transport,
+      Supplier<Deadline> deadlines,
+      Consumer<ApiException> listener,
+      List<SignedPayment> payments) {
     this.transport = transport;
-    this.patience = patience;
+    this.deadlines = deadlines;
+    this.listener = listener;
     this.payments = List.copyOf(payments);
     outcomes = new AtomicReferenceArray<>(payments.size());
   }
@@ -96,7 +103,7 @@ final class Submission {
       }
       try {
         transport.persist(
-            Deadline.after(patience),
+            deadlines.get(),
             at -> {
               sendInPieces(at, open(batch));
               return null;
@@ -134,6 +141,7 @@ final class Submission {
         pieceBytes = 2 * size;
       }
     }
+    refusals.forEach(listener);
     if (!refusals.isEmpty()) {
       throw refusals.get(refusals.size() - 1);
     }

@@ -3,11 +3,9 @@ package example.tollgate;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,14 +13,13 @@ import java.util.concurrent.TimeUnit;
  * 30 days, and it pays once. A key is text of up to 255 bytes, and belongs to the payer. The token
  * needs the scopes {@code pay} and {@code feed}.
  *
- * <p>A call returns once the payment is final. A {@link RefusedException} says why nothing was
- * paid. After any other exception, or a crash, repeat the call with the same key. It throws {@link
- * InDoubtException} at an interrupt, or after twice {@link Config#deadline} without progress.
+ * <p>A call returns once the payment is final. A {@link RefusedException} says who was paid, if
+ * anybody. After any other exception, or a crash, repeat the call with the same key. It throws
+ * {@link InDoubtException} at an interrupt, or after twice {@link Config#deadline} without
+ * progress.
  */
 public final class Transfers {
   private static final Duration AFTER_A_RACE = Duration.ofMillis(250);
-  // After these, the index makes another body, once it has heard of them too.
-  private static final Set<String> LOST_RACES = Set.of("spent_or_missing", "expired", "maybe_lost");
 
   private final Client client;
   private final Index index;
@@ -57,52 +54,61 @@ public final class Transfers {
     return carryOut(from, Order.refund(from.owner(), refund, key)).get(0);
   }
 
-  /** The index's answer. At most one of {@code paid} and {@code offers} is not empty. */
-  private record Step(
-      List<PaymentId> paid, List<Order.Offer> offers, Duration pause, String reason) {}
+  /** The index's answer. */
+  private sealed interface Step {}
+
+  private record Paid(List<PaymentId> payments) implements Step {}
+
+  private record Sign(List<Order.Offer> offers) implements Step {}
+
+  private record Wait(Duration pause, String reason) implements Step {}
+
+  private record Refusal(RefusedException why) implements Step {}
 
   /**
-   * Keeps no state that matters: the index fixes one body for each key, and two copies of a body
+   * Keeps no state between calls: the index fixes one body for each key, and two copies of a body
    * are one payment.
    */
   private List<PaymentId> carryOut(Account from, Order order) {
-    Set<PaymentId> accepted = new HashSet<>();
+    Call call = new Call(from, order);
     Deadline deadline = Deadline.after(patience);
     try {
       Ledger ledger = checkedLedger(deadline);
       while (true) {
         Step step = ask(deadline, order);
-        if (!step.paid.isEmpty()) {
-          return step.paid;
+        Duration pause = AFTER_A_RACE;
+        List<Call.Body> bodies = List.of();
+        if (step instanceof Paid paid) {
+          return paid.payments;
+        } else if (step instanceof Wait wait) {
+          pause = wait.pause;
+          call.waitsFor(wait.reason);
+        } else if (step instanceof Sign sign) {
+          bodies = call.toSubmit(ledger, sign.offers);
+        } else if (step instanceof Refusal refusal) {
+          bodies = call.deniedBy(refusal.why);
         }
-        List<SignedPayment> signed =
-            order.check(step.offers).stream()
-                .map(it -> it.sign(ledger, List.of(from.policy()), from.signers()))
-                .toList();
-        List<Optional<TollgateException>> failures = client.submitAll(signed);
+        Deadline until = deadline;
+        List<Optional<TollgateException>> failures =
+            client.submitAll(
+                bodies.stream().map(Call.Body::signed).toList(), () -> until, call::defer);
         boolean hasAdvanced = false;
-        for (int i = 0; i < signed.size(); i++) {
-          TollgateException failure = failures.get(i).orElse(null);
-          if (failure == null && order.isWholly(step.offers.get(i))) {
-            return List.of(signed.get(i).id());
+        for (int i = 0; i < bodies.size(); i++) {
+          if (failures.get(i).isEmpty() && order.isWholly(bodies.get(i).offer())) {
+            return List.of(bodies.get(i).signed().id());
           }
-          if (failure == null) {
-            hasAdvanced |= accepted.add(signed.get(i).id());
-          } else if (!(failure instanceof RejectedException rejection
-              && LOST_RACES.contains(rejection.code()))) {
-            throw failure;
-          }
+          hasAdvanced |= call.note(bodies.get(i), failures.get(i));
         }
         if (hasAdvanced) {
           deadline = Deadline.after(patience);
-        } else if (!deadline.outlasts(step.pause)) {
-          throw new TollgateException(step.reason);
+        } else if (!deadline.outlasts(pause)) {
+          throw new TollgateException("time ran out");
         }
       }
     } catch (RefusedException | RejectedException | InDoubtException | ApiException e) {
       throw e;
     } catch (TollgateException e) {
-      throw new InDoubtException(e);
+      throw call.inDoubt(e);
     }
   }
 
@@ -120,39 +126,28 @@ public final class Transfers {
           if (result.hasNonNull("after")) {
             order.item.set("after", result.get("after"));
           }
-          Step step =
-              switch (Json.text(result, "state")) {
-                case "paid" ->
-                    new Step(
-                        Json.list(result, "payments", it -> new PaymentId(it.asText())),
-                        List.of(),
-                        Duration.ZERO,
-                        "");
-                case "sign" ->
-                    new Step(
-                        List.of(),
-                        Json.list(result, "bodies", Order.Offer::of),
-                        AFTER_A_RACE,
-                        "the index has yet to hear how a payment ended");
-                case "wait" ->
-                    new Step(
-                        List.of(),
-                        List.of(),
-                        Duration.ofMillis(result.path("retry_after_ms").asInt()),
-                        result.path("reason").asText());
-                case "refused" ->
-                    throw new RefusedException(
+          return switch (Json.text(result, "state")) {
+            case "paid" ->
+                new Paid(filled(Json.list(result, "payments", it -> new PaymentId(it.asText()))));
+            case "sign" -> new Sign(filled(Json.list(result, "bodies", Order.Offer::of)));
+            case "wait" ->
+                new Wait(
+                    Duration.ofMillis(result.path("retry_after_ms").asInt()),
+                    result.path("reason").asText());
+            case "refused" ->
+                new Refusal(
+                    new RefusedException(
                         Json.text(result.path("error"), "code"),
                         result.path("error").path("message").asText(),
-                        result.path("payees_paid").asInt());
-                default -> throw new IOException("the index gave an unknown state");
-              };
-          Json.expect(
-              !step.paid.isEmpty()
-                  || !step.offers.isEmpty()
-                  || Json.text(result, "state").equals("wait"));
-          return step;
+                        result.path("payees_paid").asInt()));
+            default -> throw new IOException("the index gave an unknown state");
+          };
         });
+  }
+
+  private static <T> List<T> filled(List<T> list) {
+    Json.expect(!list.isEmpty());
+    return list;
   }
 
   private Ledger checkedLedger(Deadline deadline) {
