@@ -73,7 +73,7 @@ struct Holdings {
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
-    /// If that payment is to be made only [once](once): the epoch in which the wallet found it still to do.
+    /// If that payment is to be made only [once]: the epoch in which the wallet found it still to do.
     #[serde(default)]
     decided_in: Option<u32>,
     #[serde(default)]
