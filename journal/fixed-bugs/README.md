@@ -324,6 +324,7 @@
 - [After a restore, two versions of a file could both be minted](import-beside-a-lost-mint.md)
 - [`import` guessed at files that can be read in two ways](import-guesses-columns.md)
 - [`import` minted rows twice if the file changed or was reordered](import-mints-twice.md)
+- [`import` minted two currencies as one asset](import-mixes-currencies.md)
 - [`import --set GROSSKUNDEN` minted the rows of `Großkunden` again](import-name-in-capitals.md)
 - [`import` refused files as spreadsheets save them](import-refuses-ordinary-files.md)
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
@@ -350,9 +351,11 @@
 - [A wallet that was set to have no index could pay a request that a copy had paid](first-mint-without-the-index.md)
 - [A forked Python child hung for good](forked-python-child-hung.md)
 - [In Go and TypeScript, an invoice that was paid before the index's export looked unpaid](go-and-typescript-ignored-the-export.md)
+- [In Go, a refund of zero refunded the whole sale](go-refund-of-zero.md)
 - [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
+- [Three small faults of the SDKs: the wrong index, an unmarked seizure, and a payee who failed a batch](local-index-for-a-named-cluster.md)
 - [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
 - [One node of 1.0.0 made the wallet repeat a covered refund](old-node-hides-a-cover.md)
 - [Beside 400 open orders, Go's and TypeScript's wait for a paid invoice timed out](open-orders-starved-a-paid-one.md)
@@ -373,10 +376,13 @@
 - [`wallet refund` paid 1,600 back for a payment of 500](refund-without-end.md)
 - [`receive` took a payment that the wallet had refunded](refunded-payment-settled-an-invoice.md)
 - [Go and TypeScript left a rejected payment in doubt for ever](rejection-without-an-id.md)
+- [After a restore, a request that was in doubt could be paid twice](request-in-doubt-outlives-a-restore.md)
 - [After a restore, a copy of a wallet paid a request whose lost payment could still return](request-paid-again-after-a-restore.md)
 - [After a restore, a copy of a wallet can take an invoice whose receipt is lost](restore-forgets-a-receipt.md)
+- [`wallet resume --asset EUR` sent dollars, and the wallet answered for assets that do not exist](resume-sends-another-asset.md)
 - [The Rust client's payments expired after its machine had slept](rust-client-after-a-sleep.md)
 - [The Rust client's large batches never passed a narrow link](rust-client-on-a-narrow-link.md)
+- [A faulty index made the SDKs pay a part of a payout again, or sign for ever](sdk-pays-a-part-again.md)
 - [On a restored or upgraded ledger, a wallet's long search never ended](search-began-again-for-ever.md)
 - [In Go and TypeScript, a short wait for an invoice did not say that the index began from an export](short-wait-ignored-the-export.md)
 - [After a restore, one slow clock got every payment of an SDK rejected](slow-clock-after-a-restore.md)
