@@ -2,12 +2,6 @@
 
 Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
-## Lost acks
-
-| fault | more |
-| --- | --- |
-| Without witnesses, a surviving disk that missed a split may have neither a log nor an annex of the new shard. It then does not count, and that shard's last acks stay `unproved` though two disks of three are salvaged. | [entry](fixed-bugs/annex-needs-witnesses.md#what-the-random-test-found) |
-
 ## Security
 
 | fault | more |

@@ -42,7 +42,7 @@ Whatever is taken must have all that was ever applied. If only a minority's disk
 
 - Our first rule gave a vote only to a replica with a state or an annex, and 4 seeds of 500 had no winner. In each, a replica had missed a split, and waited for the new shard's snapshot. That gap is older than annexes. Such a replica now votes.
 - Its vote still fails if its disk has no record of the new shard yet, or has the term of an election whose winner has logged nothing. That disk cannot be told from an emptied one, whose vote could elect a deposed leader. Nor does a replica vote once it has been moved away.
-  So **a disk is sure to count for a shard only if it has a log or an annex of it,** and the test asks no more. Otherwise the last entries may stay `unproved`.
+  So **a disk is sure to count for a shard only if it has a log or an annex of it,** and the test asks no more. Otherwise the last entries may stay `unproved`. That was [a bug, and has been fixed](disk-without-a-record-casts-no-vote.md).
 
 With that rule, seeds 0 to 3,999 pass. Each of four planted faults fails at least eight of the first 500: votes that ignore annexes, votes for any candidate, no loans, and loans chosen by index and not by term.
 

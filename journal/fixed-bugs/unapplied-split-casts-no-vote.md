@@ -3,7 +3,7 @@
 Subject: Restores and audits
 
 - **Outcome:** Fixed.
-- **Test:** `a_disk_that_has_logged_a_split_but_not_applied_it_votes_for_the_new_shard`, which tests the rule alone. We did not stage it on real disks.
+- **Test:** `a_disk_that_has_no_entry_of_a_shard_votes_for_it_whatever_terms_it_has_heard_of`, which tests the rule alone. We did not stage it on real disks.
 - **Cost:** None.
 
 ## How it showed

@@ -139,10 +139,6 @@ impl Annex {
         }
     }
 
-    pub fn delete(self, log: &mut LogWriter) {
-        log.push(LogWrite::Clear(self.group.annex()));
-    }
-
     pub fn first(&self) -> u64 {
         self.saved.first
     }

@@ -129,17 +129,12 @@ impl Tails {
         Ok(())
     }
 
-    /// It may be repeated.
-    pub async fn write_log_end(&self, end: &LogEnd) -> Result<()> {
-        let bytes = frame::encode(self.ledger, end);
-        self.replace(&format!("{}/logs/{}", self.folder, hash_of(&bytes)), bytes.into()).await
-    }
-
+    /// Only earlier releases wrote these.
     pub async fn list_log_ends(&self) -> Result<Vec<String>> {
         self.store.list(&format!("{}/logs", self.folder)).await
     }
 
-    /// Stores a vote or a candidate that a [`LogEnd`], which is both, cannot stand for. It may be repeated.
+    /// Stores a disk's vote, or a [`LogEnd`] as a candidate. It may be repeated.
     pub async fn write_ballot(&self, ballot: &impl BorshSerialize) -> Result<()> {
         let bytes = frame::encode(self.ledger, ballot);
         self.replace(&format!("{}/ballots/{}", self.folder, hash_of(&bytes)), bytes.into()).await
@@ -150,9 +145,11 @@ impl Tails {
     }
 
     /// Stores entries that a replica had ahead of its log, for the shard that begins at `first`. It may be repeated.
-    pub async fn write_annex(&self, first: u32, piece: &impl BorshSerialize) -> Result<()> {
+    /// Returns the file's name.
+    pub async fn write_annex(&self, first: u32, piece: &impl BorshSerialize) -> Result<String> {
         let bytes = frame::encode(self.ledger, piece);
-        self.replace(&format!("{}/annexes/{first:010}-{}", self.folder, hash_of(&bytes)), bytes.into()).await
+        let name = format!("{}/annexes/{first:010}-{}", self.folder, hash_of(&bytes));
+        self.replace(&name, bytes.into()).await.map(|()| name)
     }
 
     /// The name of each piece of an annex, with the first prefix of its shard.
@@ -167,7 +164,17 @@ impl Tails {
             .collect())
     }
 
-    /// Reads the end of a log, a ballot or a piece of an annex.
+    /// Notes what one run of salvage had at hand. It may be repeated.
+    pub async fn write_reading(&self, reading: &impl BorshSerialize) -> Result<()> {
+        let bytes = frame::encode(self.ledger, reading);
+        self.replace(&format!("{}/readings/{}", self.folder, hash_of(&bytes)), bytes.into()).await
+    }
+
+    pub async fn list_readings(&self) -> Result<Vec<String>> {
+        self.store.list(&format!("{}/readings", self.folder)).await
+    }
+
+    /// Reads the end of a log, a ballot, a piece of an annex or a reading.
     pub async fn read_salvaged<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
         self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
     }

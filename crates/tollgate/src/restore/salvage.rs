@@ -45,7 +45,9 @@ pub async fn run(args: Args) -> Result<()> {
                  they are lost"
             ),
         };
-        old.salvage((&own.genesis, own.node), marks, &data_dir, &args.scratch).await
+        let name = own.view.nodes.iter().find(|it| it.id == own.node).map(|it| it.profile.name.clone());
+        let name = name.unwrap_or_else(|| own.node.to_string());
+        old.salvage((&own.genesis, own.node, &name), marks, &data_dir, &args.scratch).await
     };
     let disk = salvage.await.with_context(|| format!("cannot salvage {}", data_dir.display()))?;
     for shard in &disk.shards {
@@ -61,8 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
         .for_each(|group| println!("{group}  damaged, so another disk must have its payments"));
     for group in disk.annexed() {
         println!(
-            "{group}  stored an annex. Salvage the shard's other disks after this one, even if you have before, until the \
-             plan has no line `annexes`"
+            "{group}  stored an annex. The plan will name any disk that must be salvaged again to use it"
         );
     }
     println!("Salvaged {}. Plan again once every surviving disk is salvaged.", data_dir.display());

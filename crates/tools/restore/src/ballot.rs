@@ -1,35 +1,32 @@
 //! What salvage stores for the [election](tollgate_multiraft::Election) that a plan holds when the witnesses are lost.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive::{Error, LogEnd, Tail, Tails};
 use tollgate_multiraft::{Candidate, Election, Vote};
+use tollgate_topology::{IdRange, Position, ReplicaId};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Ballot {
-    /// A disk that has nothing beyond its log votes by that log's end. Earlier releases know only this kind.
+    /// A candidate whose replica votes by its end. Only earlier releases wrote this.
     Both(LogEnd),
     Candidate(LogEnd),
-    Vote(Vote),
+    /// As for [`Vote::of_replica`]. Only earlier releases wrote this.
+    OfReplica(ReplicaId, IdRange, BTreeMap<u32, Position>),
+    OfDisk(Vote),
 }
 
 impl Ballot {
-    pub fn of(end: LogEnd, vote: Vote) -> Vec<Self> {
-        match vote == vote_of(&end) {
-            true => vec![Self::Both(end)],
-            false => vec![Self::Candidate(end), Self::Vote(vote)],
-        }
-    }
-
     pub fn end(&self) -> Option<&LogEnd> {
         match self {
             Self::Both(end) | Self::Candidate(end) => Some(end),
-            Self::Vote(_) => None,
+            Self::OfReplica(..) | Self::OfDisk(_) => None,
         }
     }
 
     pub async fn write(&self, tails: &Tails) -> Result<(), Error> {
         match self {
-            Self::Both(end) => tails.write_log_end(end).await,
             // A loan may be long, so each tail stands as a candidate of its own, and they win together.
             Self::Candidate(end) if end.tails.len() > 1 => {
                 let LogEnd { replica, range, last, hash, .. } = *end;
@@ -49,15 +46,20 @@ impl Ballot {
         for ballot in ballots {
             match ballot {
                 Self::Both(end) => {
-                    votes.push(vote_of(&end));
+                    votes.push(Vote::of_replica(
+                        end.replica,
+                        end.range,
+                        [(end.range.first, end.last)].into(),
+                    ));
                     ends.push(end);
                 }
                 Self::Candidate(end) => ends.push(end),
-                Self::Vote(vote) => votes.push(vote),
+                Self::OfReplica(replica, range, ends) => votes.push(Vote::of_replica(replica, range, ends)),
+                Self::OfDisk(vote) => votes.push(vote),
             }
         }
         let candidate = |LogEnd { range, last, hash, memberships, tails, .. }| Candidate {
-            first: range.first,
+            range,
             last,
             hash,
             memberships,
@@ -65,8 +67,4 @@ impl Ballot {
         };
         Election::among(ends.into_iter().map(candidate).collect(), &votes)
     }
-}
-
-fn vote_of(end: &LogEnd) -> Vote {
-    Vote::of_log(end.replica, end.range, end.last)
 }

@@ -18,6 +18,7 @@ use tollgate_topology::IdRange;
 use crate::closure::Survivor;
 use crate::counting::{count, root_of};
 use crate::progress::step;
+use crate::readings::Unfinished;
 use crate::survivors::Survivors;
 use crate::{OldCluster, OldEpoch, Plan, ranges};
 
@@ -66,6 +67,7 @@ pub struct Founding<'a> {
     old_ends: Vec<StreamEnd>,
     /// The sources have gained payments since the plan was made.
     is_plan_stale: bool,
+    unfinished: Vec<Unfinished>,
     /// Set it if a cluster that the plan only states to be stopped has shown life since.
     pub has_old_node_run: bool,
 }
@@ -84,7 +86,8 @@ impl<'a> Founding<'a> {
         );
         ensure!(!plan.is_covered, "that plan has a cover, and a restore makes no money; plan again");
 
-        let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
+        let Survivors { wanted: kept, archived: old_ends, ends, open, .. } = plan.read_carried(old).await?;
+        let unfinished = old.unfinished(&plan.lacking(open), plan.old_cluster).await?;
         let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
             || plan.went_back != old.went_back
             || plan.orders.orders < old.source.last_order().await?
@@ -122,7 +125,7 @@ impl<'a> Founding<'a> {
             Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
         let epoch =
             Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
-        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale, has_old_node_run: false })
+        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale, unfinished, has_old_node_run: false })
     }
 
     /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
@@ -138,9 +141,16 @@ impl<'a> Founding<'a> {
         let all = Vec::from_iter(BTreeMap::from_iter(old.chain(new)).into_values());
         let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
         let own = &format!("{}-{claim}", self.plan.hash());
-        if (self.is_plan_stale || self.has_old_node_run) && !self.has_begun(&all).await? {
+        if (self.is_plan_stale || self.has_old_node_run || !self.unfinished.is_empty())
+            && !self.has_begun(&all).await?
+        {
             // An earlier run's claim would bar the next plan.
             try_join_all(claims.iter().map(|it| it.withdraw(own))).await?;
+            let disks = String::from_iter(self.unfinished.iter().map(|it| format!("\n  {it}")));
+            ensure!(
+                disks.is_empty(),
+                "salvage is not finished, so acks could be lost. Finish it, and plan again:{disks}"
+            );
             ensure!(
                 self.is_plan_stale,
                 "an old node has run since the plan was made. Stop it for good, and plan again"

@@ -27,6 +27,7 @@ mod owed;
 mod plan;
 mod progress;
 mod ranges;
+mod readings;
 mod report;
 mod retirement;
 mod salvage;

@@ -20,6 +20,7 @@ use crate::ends::{End, Held};
 use crate::old_epoch::Traces;
 use crate::owed::Undone;
 use crate::progress::step;
+use crate::readings::Unfinished;
 use crate::retirement::Marked;
 use crate::survivors::Survivors;
 use crate::{OldEpoch, Testimony, closure};
@@ -92,9 +93,14 @@ pub struct Plan {
     /// The number of payments that are left out because too few of their shard's disks are salvaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unproved: Option<NonZeroU64>,
-    /// The number of shards that may lack payments, and of which a salvaged disk had an annex.
+    /// Only earlier releases set it. It is part of their plans' hashes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) annexed: Option<NonZeroU64>,
+    /// Without witnesses, the number of shards of which too few sound disks are salvaged to prove that no ack is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) unproved_shards: Option<NonZeroU64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) unfinished: Vec<Unfinished>,
     /// The old cluster was started from a backup, so any payment of the epoch may be lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) went_back: bool,
@@ -130,7 +136,7 @@ impl Plan {
             longest = lifetime.max(longest);
             choice.until.is_none()
         };
-        let Survivors { wanted: survivors, archived, unattached, ends, unarchived, unproved, unreached } =
+        let Survivors { wanted: survivors, archived, unattached, ends, unarchived, unproved, open } =
             old.survivors((cut, choice.issuer), old_cluster, is_candidate).await?;
         if choice.until.is_none() {
             check_gaps(&traces, archived.iter().map(|it| it.cursor).chain(unattached), complete)?;
@@ -144,11 +150,7 @@ impl Plan {
             watermark: if old.went_back { complete } else { complete.max(end.watermark) },
             missing: believes_marks.then(|| most_missing(end, &marks)),
         }));
-        let may_lack = |first: &u32| {
-            let is_short = |it: &Stream| it.held.range.contains_prefix(*first) && it.missing > Some(0);
-            unreached.contains(first) || streams.iter().any(is_short)
-        };
-        let annexed = BTreeSet::from_iter(old.stored_annexes().await?.into_values().filter(may_lack)).len();
+        let counts_disks = !believes_marks && old_cluster != OldCluster::LeftRunning;
         let times =
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
@@ -191,9 +193,12 @@ impl Plan {
             orders: orders.tally(),
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
-            annexed: NonZeroU64::new(annexed as u64),
+            annexed: None,
+            unproved_shards: NonZeroU64::new(open.len() as u64).filter(|_| counts_disks),
+            unfinished: Vec::new(),
             went_back: old.went_back,
         };
+        plan.unfinished = old.unfinished(&plan.lacking(open), old_cluster).await?;
         if !choice.does_without_rotation {
             plan.check_rotations(witnessed.rotations, totals.last_issuer, &survivors)?;
             old.source.check_orders(&orders, &plan.rotations)?;
@@ -282,6 +287,14 @@ impl Plan {
 
     pub(crate) fn stream_of(&self, id: &PaymentId) -> &Stream {
         &self.streams[self.streams.partition_point(|it| it.held.range.last < id.prefix())]
+    }
+
+    /// Those of the [`open`](Survivors::open) ranges that the witnesses do not show to be whole.
+    pub(crate) fn lacking(&self, mut open: Vec<IdRange>) -> Vec<IdRange> {
+        open.retain(|range| {
+            self.streams.iter().any(|it| it.held.range.overlaps(range) && it.missing != Some(0))
+        });
+        open
     }
 
     /// Whether every payment of the old cluster is proved to be at hand.

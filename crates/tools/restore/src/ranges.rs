@@ -21,6 +21,14 @@ pub(crate) fn cover_all(ranges: Vec<FineRange>) -> bool {
     tollgate_archive::first_uncovered(ranges).is_none()
 }
 
+/// Whether every ID of `whole` lies in one of the `parts`, which are in the order of their first IDs.
+pub(crate) fn covers(parts: &[IdRange], whole: IdRange) -> bool {
+    let past = |next: u64, it: &IdRange| {
+        if u64::from(it.first) <= next { next.max(u64::from(it.last) + 1) } else { next }
+    };
+    parts.iter().fold(whole.first.into(), past) > u64::from(whole.last)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -34,6 +42,7 @@ mod tests {
             assert!(new.is_sorted_by(|a, b| a.last + 1 == b.first));
             assert!(new.iter().all(|new| old.iter().filter(|it| it.overlaps(new)).count() == 1));
             assert!(cover_all(new.iter().map(|&it| it.into()).collect()));
+            assert!(old.iter().all(|&it| covers(&new, it)) && !covers(&new[1..], old[0]));
             assert!(!cover_all(new.iter().skip(1).map(|&it| it.into()).collect()));
         }
     }

@@ -28,12 +28,14 @@ impl fmt::Display for Plan {
                 "unproved  {unproved} payments are left out until most of their shard's disks are salvaged"
             )?;
         }
-        if let Some(shards) = self.annexed {
+        if let Some(shards) = self.unproved_shards {
             writeln!(
                 f,
-                "annexes   {shards} shards may have more payments in a salvaged annex. Salvage their other disks again, unless \
-                 you have since"
+                "unproved  {shards} shards may lack acks, since too few of their sound disks are salvaged"
             )?;
+        }
+        for disk in &self.unfinished {
+            writeln!(f, "again     {disk}")?;
         }
         let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
         writeln!(f, "dropped   {} payments{why}", survivors - carried)?;

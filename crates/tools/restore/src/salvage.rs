@@ -10,7 +10,7 @@ use tollgate_directory::Genesis;
 use tollgate_ledger::{LedgerTuning, Shard, SpoolStart};
 use tollgate_multiraft::disk::Disk;
 use tollgate_multiraft::{
-    AnnexPiece, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes, SalvagedShard, Vote, Voter,
+    AnnexPiece, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes, SalvagedShard, Vote,
 };
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, NodeId};
@@ -18,6 +18,7 @@ use tollgate_topology::{GroupId, IdRange, NodeId};
 use crate::OldEpoch;
 use crate::ballot::Ballot;
 use crate::progress::step;
+use crate::readings::Reading;
 
 /// What a disk had of one shard.
 pub struct Salvaged {
@@ -25,8 +26,8 @@ pub struct Salvaged {
     /// The shard's spool, up to its end.
     tails: Vec<Tail>,
     range: IdRange,
-    /// Where that was in its log, with no tails of its own, and how the disk votes if that was the whole log.
-    end: Option<(LogEnd, Vote)>,
+    /// Where that was in its log, with no tails of its own. `None` if the log may not stand for election.
+    end: Option<LogEnd>,
 }
 
 impl Salvaged {
@@ -46,7 +47,7 @@ pub struct SalvagedDisk {
     pub damaged: Vec<GroupId>,
     /// Empty unless there are no marks.
     ballots: Vec<Ballot>,
-    stateless_votes: Vec<Vote>,
+    vote: Vote,
     annexes: Vec<AnnexPiece>,
 }
 
@@ -62,17 +63,10 @@ impl SalvagedDisk {
         ends.map(|end| end.tails.iter().map(|it| it.payments.len()).sum()).max().unwrap_or(0)
     }
 
-    /// Takes the disk's votes, and its `whole` logs as candidates.
+    /// Takes its `whole` logs as candidates, unless they are already.
     fn stand(&mut self, whole: Self) {
-        let ends = Vec::from_iter(whole.shards.into_iter().filter_map(|it| self.log_end(it)));
-        self.ballots.extend(ends.into_iter().flat_map(|(end, vote)| Ballot::of(end, vote)));
-        self.ballots.extend(whole.stateless_votes.into_iter().map(Ballot::Vote));
-    }
-
-    /// Takes as further candidates the logs that have borrowed from annexes.
-    fn stand_again(&mut self, borrowed: Self) {
-        for shard in borrowed.shards {
-            let Some((end, _)) = self.log_end(shard) else { continue };
+        for shard in whole.shards {
+            let Some(end) = self.log_end(shard) else { continue };
             let is_same = |it: &LogEnd| (it.range, it.hash) == (end.range, end.hash);
             if !self.ballots.iter().filter_map(Ballot::end).any(is_same) {
                 self.ballots.push(Ballot::Candidate(end));
@@ -81,15 +75,14 @@ impl SalvagedDisk {
     }
 
     /// What the `whole` log of a shard adds to its proved part.
-    fn log_end(&self, whole: Salvaged) -> Option<(LogEnd, Vote)> {
+    fn log_end(&self, whole: Salvaged) -> Option<LogEnd> {
         let proved = self.shards.iter().find(|it| it.group == whole.group).and_then(|it| it.tails.last());
         let serial = proved.map_or(0, |it| it.after + it.payments.len() as u64);
         let rest = |mut tail: Tail| {
             tail.payments.retain(|it| it.serial > serial);
             Some(Tail { after: tail.payments.first()?.serial - 1, ..tail })
         };
-        let (end, vote) = whole.end?;
-        Some((LogEnd { tails: whole.tails.into_iter().filter_map(rest).collect(), ..end }, vote))
+        Some(LogEnd { tails: whole.tails.into_iter().filter_map(rest).collect(), ..whole.end? })
     }
 }
 
@@ -98,7 +91,7 @@ impl OldEpoch {
     /// `marks`, what the disk does not know to be committed is stored apart, for the plan to judge.
     pub async fn salvage(
         &self,
-        (genesis, node): (&Genesis, NodeId),
+        (genesis, node, name): (&Genesis, NodeId, &str),
         marks: LastMarks,
         data_dir: &Path,
         scratch: &Path,
@@ -107,6 +100,7 @@ impl OldEpoch {
         let copy = tempfile::Builder::new().prefix("tollgate-salvage-").tempdir_in(scratch);
         let copy = copy.with_context(|| format!("cannot write in {}", scratch.display()))?;
         let inputs = || (genesis.clone(), marks.clone(), copy.path().to_owned());
+        let label = format!("{name}'s {}", data_dir.display());
         let (data_dir, first, second) = (data_dir.to_owned(), inputs(), inputs());
         let disk = compute(move || {
             let (genesis, marks, path) = first;
@@ -118,16 +112,25 @@ impl OldEpoch {
             let mut disk = read_copy(&genesis, node, SalvageExtent::Proved(&marks, none), &path)?;
             if marks.is_empty() {
                 disk.stand(read_copy(&genesis, node, SalvageExtent::WholeLog(none), &path)?);
+                disk.ballots.push(Ballot::OfDisk(disk.vote.clone()));
             }
             anyhow::Ok(disk)
         });
         let mut disk = disk.await?;
-        let annexes = self.annexes_for(&disk).await?;
+        let stored_annexes = self.stored_annexes().await?;
+        let annexes = self.annexes_for(&disk, &stored_annexes).await?;
+        let mut reading = Reading {
+            disk: label,
+            vote: disk.vote.clone(),
+            logs: disk.shards.iter().map(|it| it.range).collect(),
+            had_marks: !marks.is_empty(),
+            annexes: stored_annexes.into_keys().collect(),
+        };
         if !annexes.is_empty() {
             let (genesis, marks, path) = second;
             let again = compute(move || {
                 if marks.is_empty() {
-                    disk.stand_again(read_copy(&genesis, node, SalvageExtent::WholeLog(&annexes), &path)?);
+                    disk.stand(read_copy(&genesis, node, SalvageExtent::WholeLog(&annexes), &path)?);
                     return Ok(disk);
                 }
                 read_copy(&genesis, node, SalvageExtent::Proved(&marks, &annexes), &path)
@@ -141,7 +144,7 @@ impl OldEpoch {
         for piece in &disk.annexes {
             for (name, tails) in self.names.iter().zip(self.tails()) {
                 let write = tails.write_annex(piece.group.first(), piece);
-                write.await.with_context(|| format!("cannot write to {name}"))?;
+                reading.annexes.insert(write.await.with_context(|| format!("cannot write to {name}"))?);
             }
             progress.inc(1);
         }
@@ -158,15 +161,22 @@ impl OldEpoch {
             }
             progress.inc(1);
         }
+        for (name, tails) in self.names.iter().zip(self.tails()) {
+            tails.write_reading(&reading).await.with_context(|| format!("cannot write to {name}"))?;
+        }
         Ok(disk)
     }
 
     /// The disk's own annexes and those in the stores, for the shards whose last entries its logs lack. Those entries may split.
-    async fn annexes_for(&self, disk: &SalvagedDisk) -> Result<SalvagedAnnexes> {
+    async fn annexes_for(
+        &self,
+        disk: &SalvagedDisk,
+        stored: &BTreeMap<String, u32>,
+    ) -> Result<SalvagedAnnexes> {
         let is_short =
             |first| disk.shards.iter().any(|it| !it.is_complete() && it.range.contains_prefix(first));
-        let names = self.stored_annexes().await?.into_iter().filter(|&(_, first)| is_short(first));
-        let stored = self.read_salvaged::<AnnexPiece>(names.map(|(name, _)| name).collect()).await?;
+        let names = stored.iter().filter(|&(_, &first)| is_short(first));
+        let stored = self.read_salvaged::<AnnexPiece>(names.map(|(name, _)| name.clone()).collect()).await?;
         let mut annexes = SalvagedAnnexes::default();
         for piece in disk.annexes.iter().filter(|it| is_short(it.group.first())) {
             annexes.add(piece)?;
@@ -231,7 +241,7 @@ fn read_shards(
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
     let mut stored = disk.stored()?;
-    let mut voter = Voter::new(node, &stored)?;
+    let vote = Vote::of_disk(node, &stored)?;
     stored.retain(|it| !it.group.is_annex());
     let damaged = stored.iter().filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
     let damaged = damaged.map(|it| it.group).collect();
@@ -245,16 +255,15 @@ fn read_shards(
         (Salvage::begin(disk.clone(), (founding, new_shard), extent, rand::random())?, Vec::new());
     while let Some(shard) = salvage.next_shard()? {
         let tails = read_spool(genesis, &shard, storage)?;
-        let vote = voter.of_shard(&shard);
+        let replica = vote.candidate_for(&shard);
         let SalvagedShard { group, range, last: (last, hash), memberships, .. } = shard;
-        let end = vote.map(|vote| {
-            (LogEnd { replica: vote.replica, range, last, hash, memberships, tails: Vec::new() }, vote)
-        });
+        let end =
+            replica.map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
         shards.push(Salvaged { group, tails, range, end });
         progress.inc(1);
     }
     let annexes = AnnexPiece::read_all(&disk, Tail::FILE_BYTES)?;
-    Ok(SalvagedDisk { shards, damaged, ballots: Vec::new(), stateless_votes: voter.of_stateless(), annexes })
+    Ok(SalvagedDisk { shards, damaged, ballots: Vec::new(), vote, annexes })
 }
 
 fn read_spool(

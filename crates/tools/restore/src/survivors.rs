@@ -16,6 +16,7 @@ use crate::closure::Survivor;
 use crate::ends::{self, End, Span};
 use crate::old_epoch::decode;
 use crate::progress::step;
+use crate::ranges::covers;
 use crate::{OldCluster, OldEpoch};
 
 const FILES_AT_ONCE: usize = 16;
@@ -31,8 +32,8 @@ pub(crate) struct Survivors {
     pub unarchived: u64,
     /// How many are left out because too few of their shard's disks are salvaged.
     pub unproved: u64,
-    /// The shards that wait for a log which reaches all that a salvaged disk has stored.
-    pub unreached: BTreeSet<u32>,
+    /// The ranges of those `ends` that no disk is proved to have reached.
+    pub open: Vec<IdRange>,
 }
 
 /// The payments beyond the cut that have been read, by which each further source is checked.
@@ -67,7 +68,7 @@ impl OldEpoch {
         let archived = read.await?;
         let (unattached_tails, unattached) = self.unattached(&archived).await?;
         // The marks of a retired cluster know better.
-        let Election { won, undecided, unreached } = Ballot::count(match old_cluster {
+        let Election { won, undecided, complete } = Ballot::count(match old_cluster {
             OldCluster::Retired | OldCluster::LeftRunning if !self.went_back => Vec::new(),
             _ => self.ballots().await?,
         });
@@ -112,6 +113,8 @@ impl OldEpoch {
         let unproved = HashSet::<_>::from_iter(undecided.map(|it| it.id)).len() as u64;
 
         let (unarchived, ends) = (seen.ids.len() as u64, ends::join(&archived, spans));
+        let is_open = |end: &&End| !(end.is_last && believes_watermarks || covers(&complete, end.held.range));
+        let open = ends.iter().filter(is_open).map(|it| it.held.range).collect();
         wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
         let survivor = |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
         Ok(Survivors {
@@ -121,7 +124,7 @@ impl OldEpoch {
             ends,
             unarchived,
             unproved,
-            unreached,
+            open,
         })
     }
 

@@ -4,12 +4,22 @@
 //! replaced. Raft's rule for elections tells them apart: a log has every committed entry if a majority of the voters have stored
 //! nothing further. Its replica could have been elected and have committed all the rest, so no answer contradicts any of it.
 //!
-//! [Annexes](crate::annex) count as they do in a running group. A voter has stored up to the end of its annex, and a log that has
-//! borrowed is the start of some leader's log, like any other. It is a candidate, but casts no second vote.
+//! Each disk casts one [`Vote`], for all shards. An emptied disk joins as a new node, and damage takes the records of all replicas
+//! or of none. So a replica of which its node's disk has no record has never stored anything.
+//!
+//! | the disk has | so the replica supports |
+//! | --- | --- |
+//! | No record of it, or one without entries | Any log. |
+//! | A log, an [annex](crate::annex) or both | A log that ends no earlier. |
+//! | A record of entries that were damaged | A log with an entry of that term, which has all that earlier terms committed. It may lack that term's last acks. |
+//! | A tombstone | None. But the members that removed it are proved to be committed, and need no earlier ones. |
+//! | Another history, of the shard or of its source | None. |
+//!
+//! A log that has borrowed from annexes is the start of some leader's log, and is a candidate like any other.
 //!
 //! That holds for disks as their nodes left them. A backup has forgotten entries, and only witnesses could show that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{GroupId, IdRange, LogHash, Membership, NodeId, Position, ReplicaId};
@@ -18,118 +28,131 @@ use super::salvage::SalvagedShard;
 use crate::disk::{Corrupt, StoredGroup};
 use crate::saved::SavedGroup;
 
-/// No log gets this far.
-const ABSTAINS: Position = Position { term: u64::MAX, index: u64::MAX };
-
-/// What a replica has stored of each shard that begins in `range`. One that has not split yet has no entry of the new shards.
+/// What a node's disk has stored of each shard that begins in `range`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
-    pub replica: ReplicaId,
-    pub range: IdRange,
-    /// The furthest entry that its disk may have acknowledged, by the shard's first prefix.
-    reaches: BTreeMap<u32, Position>,
+    node: NodeId,
+    range: IdRange,
+    /// By the shard's first prefix.
+    traces: BTreeMap<u32, (ReplicaId, Trace)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Trace {
+    /// It has acknowledged nothing beyond `end`, but for damaged entries of terms up to `lost_term`, which is zero if there are none.
+    Entries {
+        end: Position,
+        lost_term: u64,
+    },
+    /// The entry at this position made a membership without it, and is committed.
+    Removed(Position),
+    Forked,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Support {
+    None,
+    /// No answer that the replica has helped to give contradicts the log.
+    Consistent,
+    /// The log also has every entry that the replica has helped to commit.
+    Complete,
 }
 
 impl Vote {
-    /// The vote of a disk that has nothing in `range` but a log that ends at `last`.
-    pub fn of_log(replica: ReplicaId, range: IdRange, last: Position) -> Self {
-        Self { replica, range, reaches: [(range.first, last)].into() }
-    }
-
-    fn is_for<T>(&self, candidate: &Candidate<T>) -> bool {
-        self.range.contains_prefix(candidate.first)
-            && self.reaches.get(&candidate.first).is_none_or(|it| order(it) <= order(&candidate.last))
-    }
-}
-
-fn order(position: &Position) -> (u64, u64) {
-    (position.term, position.index)
-}
-
-/// Whatever a replica has forgotten, a log with an entry of its last term has all that earlier terms committed.
-fn start_of(term: u64) -> Position {
-    Position { term, index: 0 }
-}
-
-/// Casts the votes of one disk.
-pub struct Voter {
-    node: NodeId,
-    /// For every shard of which the disk has a replica, or a trace of one.
-    reaches: BTreeMap<GroupId, Position>,
-    annexes: Vec<(GroupId, ReplicaId, Position)>,
-    /// The replicas that have not voted yet, each with its term.
-    silent: BTreeMap<GroupId, (ReplicaId, u64)>,
-    has_abstained: bool,
-}
-
-impl Voter {
-    pub fn new(node: NodeId, stored: &[StoredGroup]) -> Result<Self, Corrupt> {
-        let (mut reaches, mut silent, mut annexes) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    pub fn of_disk(node: NodeId, stored: &[StoredGroup]) -> Result<Self, Corrupt> {
+        let (mut traces, mut annexes) = (BTreeMap::new(), Vec::new());
         for stored in stored.iter().filter(|it| it.group.without_annex() != GroupId::DIRECTORY) {
             let saved = borsh::from_slice(&stored.state);
             let saved = saved.map_err(|_| Corrupt(format!("the state of {}", stored.group)))?;
             let logged = stored.last_index.zip(stored.terms.last());
             let logged = logged.map(|(index, first)| Position { term: first.term, index });
             let checkpointed = stored.checkpoint.as_ref().map(|it| it.position);
-            let ends = [logged, checkpointed, stored.dropped_at].into_iter().flatten();
-            let reach = match saved {
+            let (first, end) = (
+                stored.group.without_annex().first(),
+                logged.max(checkpointed).max(stored.dropped_at).unwrap_or_default(),
+            );
+            let trace = match saved {
                 SavedGroup::Annex(saved) => {
-                    let end = ends.max_by_key(order).unwrap_or(ABSTAINS);
-                    annexes.push((stored.group.without_annex(), saved.owner, end));
+                    annexes.push((first, saved.owner, end, if logged.is_none() { saved.term } else { 0 }));
                     continue;
                 }
-                SavedGroup::Alive(saved) if !saved.has_met_fork => {
-                    silent.insert(stored.group, (saved.id, saved.term));
+                SavedGroup::Alive(saved) if saved.has_met_fork => (saved.id, Trace::Forked),
+                SavedGroup::Alive(saved) => {
                     let has_lost =
                         stored.dropped_at.is_some() || (saved.has_lost_state && checkpointed.is_none());
-                    let floor = has_lost.then_some(start_of(saved.term));
-                    ends.chain(floor).chain([saved.base]).max_by_key(order).expect("it has a base")
+                    let lost_term = if has_lost { saved.term } else { 0 };
+                    (saved.id, Trace::Entries { end: end.max(saved.base), lost_term })
                 }
-                SavedGroup::Alive(_) | SavedGroup::Removed(_) => ABSTAINS,
+                SavedGroup::Removed(it) => (it.id, Trace::Removed(it.recovery_state.membership.made_by)),
             };
-            reaches.insert(stored.group, reach);
+            traces.insert(first, trace);
         }
-        // A start would delete the annex of an earlier replica.
-        annexes.retain(|(group, owner, _)| silent.get(group).is_none_or(|(id, _)| id == owner));
-        Ok(Self { node, reaches, annexes, silent, has_abstained: false })
-    }
-
-    /// Ask about a source shard first. A split that the node never applied makes a replica with no entry, which votes as such.
-    pub fn of_shard<M>(&mut self, shard: &SalvagedShard<M>) -> Option<Vote> {
-        self.silent.remove(&shard.group);
-        let replica = if self.reaches.contains_key(&shard.group) {
-            self.has_abstained |= shard.replica.is_none();
-            shard.replica
-        } else {
-            shard.memberships[0].on(self.node).map(|it| it.id).filter(|_| !self.has_abstained)
-        };
-        Some(self.vote(replica?, shard.range, shard.last.0))
-    }
-
-    /// Call it last. A replica that waits for a snapshot has no shard to ask about, and may be on a new disk.
-    pub fn of_stateless(&self) -> Vec<Vote> {
-        let empty = self.silent.iter().map(|(&group, &(id, term))| (group, id, start_of(term)));
-        let range = |group: GroupId| IdRange { first: group.first(), last: group.first() };
-        let replicas = self.annexes.iter().copied().chain(empty);
-        replicas.map(|(group, id, end)| self.vote(id, range(group), end)).collect()
-    }
-
-    fn vote(&self, replica: ReplicaId, range: IdRange, last: Position) -> Vote {
-        let mut vote = Vote::of_log(replica, range, last);
-        let annexes = self.annexes.iter().map(|(group, _, end)| (group, end));
-        for (group, &end) in self.reaches.iter().chain(annexes) {
-            if range.contains_prefix(group.first()) && end != Position::default() {
-                let reach = vote.reaches.entry(group.first()).or_default();
-                *reach = std::cmp::max_by_key(*reach, end, order);
+        for (first, owner, annex_end, annex_lost_term) in annexes {
+            let empty = (owner, Trace::Entries { end: Position::default(), lost_term: 0 });
+            // A start would delete the annex of an earlier replica.
+            if let (id, Trace::Entries { end, lost_term }) = traces.entry(first).or_insert(empty)
+                && *id == owner
+            {
+                (*end, *lost_term) = (annex_end.max(*end), annex_lost_term.max(*lost_term));
             }
         }
-        vote
+        Ok(Self { node, range: IdRange::ALL, traces })
+    }
+
+    /// The vote of one replica, with the furthest entry that it has of each shard in `range`, by the shard's first prefix.
+    pub fn of_replica(replica: ReplicaId, range: IdRange, ends: BTreeMap<u32, Position>) -> Self {
+        let trace = |(first, end)| (first, (replica, Trace::Entries { end, lost_term: 0 }));
+        Self { node: replica.node, range, traces: ends.into_iter().map(trace).collect() }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    /// The replica as which a log of this disk stands, unless it may be of another history. A split that the node never applied
+    /// makes a replica with no entry.
+    pub fn candidate_for<M>(&self, shard: &SalvagedShard<M>) -> Option<ReplicaId> {
+        let member = || shard.memberships[0].on(self.node).map(|it| it.id);
+        shard.replica.or_else(member).filter(|_| !self.has_forked(shard.range.first))
+    }
+
+    /// Of a shard that has no trace, the source's counts.
+    fn has_forked(&self, first: u32) -> bool {
+        matches!(self.traces.range(..=first).next_back(), Some((_, (_, Trace::Forked))))
+    }
+
+    fn support<T>(&self, voter: ReplicaId, &Candidate { range, last, .. }: &Candidate<T>) -> Support {
+        if voter.node != self.node || !self.range.contains_prefix(range.first) || self.has_forked(range.first)
+        {
+            return Support::None;
+        }
+        // A replica's record takes the place of an earlier one's.
+        match self.traces.get(&range.first).filter(|(id, _)| id.serial >= voter.serial) {
+            None => Support::Complete,
+            Some(&(id, Trace::Entries { end, lost_term }))
+                if id == voter && end <= last && lost_term <= last.term =>
+            {
+                if lost_term < last.term {
+                    Support::Complete
+                } else {
+                    Support::Consistent
+                }
+            }
+            Some(_) => Support::None,
+        }
+    }
+
+    fn proves_committed(&self, first: u32, membership: &Membership) -> bool {
+        self.traces.get(&first).is_some_and(|&(id, trace)| {
+            trace == Trace::Removed(membership.made_by) && membership.has_removed(id)
+        })
     }
 }
 
-/// A whole log of the shard that begins at `first`.
+/// A whole log of a shard.
 pub struct Candidate<T> {
-    pub first: u32,
+    /// The shard's range at the last entry.
+    pub range: IdRange,
     pub last: Position,
     pub hash: LogHash,
     /// Each one from the last entry that is known to be committed on.
@@ -137,38 +160,39 @@ pub struct Candidate<T> {
     pub content: T,
 }
 
+impl<T> Candidate<T> {
+    /// Whether a majority of each membership that may have been in force supports it at least so far.
+    fn has_majority(&self, votes: &[Vote], least: Support) -> bool {
+        let is_committed = |members| votes.iter().any(|it| it.proves_committed(self.range.first, members));
+        let supports = |voter| votes.iter().any(|it| it.support(voter, self) >= least);
+        self.memberships[self.memberships.iter().rposition(is_committed).unwrap_or(0)..]
+            .iter()
+            .all(|members| members.has_quorum(|node| members.on(node).is_some_and(|it| supports(it.id))))
+    }
+}
+
 pub struct Election<T> {
     /// The content of each shard's winner, and of its equals.
     pub won: Vec<T>,
     /// That of each furthest log that has too few voters.
     pub undecided: Vec<T>,
-    /// The shards without a winner in which a voter has stored more than any candidate has.
-    pub unreached: BTreeSet<u32>,
+    /// The ranges of the winners that are proved to have every committed entry, in order.
+    pub complete: Vec<IdRange>,
 }
 
 impl<T> Election<T> {
     pub fn among(candidates: Vec<Candidate<T>>, votes: &[Vote]) -> Self {
         let mut shards = BTreeMap::<u32, Vec<Candidate<T>>>::new();
-        candidates.into_iter().for_each(|it| shards.entry(it.first).or_default().push(it));
-        let unreached = votes.iter().flat_map(|it| it.reaches.keys().copied()).collect();
-        let mut election = Self { won: Vec::new(), undecided: Vec::new(), unreached };
-        for (first, mut logs) in shards {
-            let last = logs.iter().map(|it| it.last).max_by_key(order).expect("a shard has a candidate");
+        candidates.into_iter().for_each(|it| shards.entry(it.range.first).or_default().push(it));
+        let mut election = Self { won: Vec::new(), undecided: Vec::new(), complete: Vec::new() };
+        for mut logs in shards.into_values() {
+            let last = logs.iter().map(|it| it.last).max().expect("a shard has a candidate");
             logs.retain(|it| it.last == last);
-            let (given, refused): (Vec<_>, Vec<_>) =
-                votes.iter().filter(|it| it.range.contains_prefix(first)).partition(|it| it.is_for(&logs[0]));
-            let has_quorum = |members: &Membership| {
-                members.has_quorum(|node| {
-                    given.iter().any(|it| it.replica.node == node && members.includes(it.replica))
-                })
-            };
+            let are_equal = logs.iter().all(|it| it.hash == logs[0].hash);
             // Equal logs may differ in how much they know to be committed.
-            let has_won = logs.iter().any(|it| it.memberships.iter().all(has_quorum))
-                && logs.iter().all(|it| it.hash == logs[0].hash);
-            if has_won || refused.is_empty() {
-                election.unreached.remove(&first);
-            }
-            let outcome = if has_won { &mut election.won } else { &mut election.undecided };
+            let wins = |least| are_equal && logs.iter().any(|it| it.has_majority(votes, least));
+            election.complete.extend(wins(Support::Complete).then_some(logs[0].range));
+            let outcome = if wins(Support::Consistent) { &mut election.won } else { &mut election.undecided };
             outcome.extend(logs.into_iter().map(|it| it.content));
         }
         election
@@ -179,7 +203,8 @@ impl<T> Election<T> {
 mod tests {
     use super::*;
     use crate::codec::encode;
-    use crate::saved::{SavedAnnex, SavedReplica};
+    use crate::message::RecoveryState;
+    use crate::saved::{SavedAnnex, SavedReplica, Tombstone};
 
     const SOURCE: GroupId = GroupId::shard(0, 0);
     const NEW: GroupId = GroupId::shard(1 << 31, 0);
@@ -205,23 +230,35 @@ mod tests {
         SalvagedShard { group: NEW, range: IdRange::ALL.split(NEW.first()).unwrap().1, ..log }
     }
 
+    fn saved(term: u64) -> SavedReplica {
+        SavedReplica { term, ..SavedReplica::at(replica(2), Position::default(), Default::default()) }
+    }
+
     /// What node 2 keeps of a log or an annex that ends there.
     fn stored(group: GroupId, term: u64, index: u64) -> StoredGroup {
         let saved = match group.is_annex() {
             true => SavedGroup::Annex(SavedAnnex { owner: replica(2), first: index, term, commit: 0 }),
-            false => SavedGroup::Alive(SavedReplica {
-                term,
-                ..SavedReplica::at(replica(2), Position::default(), Default::default())
-            }),
+            false => SavedGroup::Alive(saved(term)),
         };
         let (state, terms) = (encode(&saved), vec![Position { term, index }]);
         StoredGroup { group, state, last_index: Some(index), terms, checkpoint: None, dropped_at: None }
     }
 
+    fn without_entries(stored: StoredGroup) -> StoredGroup {
+        StoredGroup { last_index: None, terms: Vec::new(), ..stored }
+    }
+
+    fn record(group: GroupId, saved: SavedGroup) -> StoredGroup {
+        StoredGroup { state: encode(&saved), ..without_entries(stored(group, 0, 0)) }
+    }
+
     fn elect<const N: usize>(logs: [SalvagedShard<u32>; N], mut votes: Vec<Vote>) -> Election<u32> {
-        votes.extend(logs.iter().map(|it| Vote::of_log(it.replica.unwrap(), it.range, it.last.0)));
+        let vote = |it: &SalvagedShard<u32>| {
+            Vote::of_replica(it.replica.unwrap(), it.range, [(it.range.first, it.last.0)].into())
+        };
+        votes.extend(logs.iter().map(vote));
         let candidate = |SalvagedShard { range, last: (last, hash), memberships, machine, .. }| Candidate {
-            first: range.first,
+            range,
             last,
             hash,
             memberships,
@@ -232,6 +269,12 @@ mod tests {
 
     fn winners<const N: usize>(logs: [SalvagedShard<u32>; N]) -> Vec<u32> {
         elect(logs, Vec::new()).won
+    }
+
+    /// How the log fares beside this disk of node 2.
+    fn outcome(log: SalvagedShard<u32>, disk: &[StoredGroup]) -> &'static str {
+        let Election { won, complete, .. } = elect([log], vec![Vote::of_disk(NodeId(2), disk).unwrap()]);
+        [["loses", "wins"][won.len()], "has all"][complete.len()]
     }
 
     #[test]
@@ -253,60 +296,68 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_has_logged_a_split_but_not_applied_it_votes_for_the_new_shard() {
-        let vote = |groups: &[GroupId], of_source| {
-            let groups = Vec::from_iter(groups.iter().map(|&it| stored(it, 2, 8)));
-            let mut voter = Voter::new(NodeId(2), &groups).unwrap();
-            voter.of_shard(&SalvagedShard { replica: of_source, ..log(2, 2, 8) });
-            voter
-                .of_shard(&SalvagedShard { replica: None, ..of_new_shard(log(2, 2, 8)) })
-                .map(|it| it.replica)
-        };
-        assert_eq!(vote(&[SOURCE], Some(replica(2))), Some(replica(2)));
-        assert_eq!(vote(&[SOURCE, NEW], Some(replica(2))), None, "it has lost its entries of the new shard");
-        assert_eq!(vote(&[SOURCE], None), None, "the split may be another history's");
+    fn a_disk_that_has_no_entry_of_a_shard_votes_for_it_whatever_terms_it_has_heard_of() {
+        let new = || of_new_shard(log(1, 3, 12));
+        assert_eq!(winners([new(), log(2, 2, 8)]), [1]);
+        assert_eq!(outcome(new(), &[stored(SOURCE, 5, 80)]), "has all");
+        assert_eq!(outcome(new(), &[stored(SOURCE, 5, 80), without_entries(stored(NEW, 4, 0))]), "has all");
     }
 
     #[test]
-    fn a_replica_that_has_not_split_votes_for_the_new_shard() {
-        assert_eq!(winners([of_new_shard(log(1, 3, 12)), log(2, 2, 8)]), [1]);
+    fn a_disk_of_another_history_neither_votes_nor_stands_for_a_new_shard() {
+        let forked = [record(SOURCE, SavedGroup::Alive(SavedReplica { has_met_fork: true, ..saved(2) }))];
+        assert_eq!(outcome(log(1, 3, 12), &forked), "loses");
+        assert_eq!(outcome(of_new_shard(log(1, 3, 12)), &forked), "loses");
+        let unapplied = SalvagedShard { replica: None, ..of_new_shard(log(2, 2, 8)) };
+        let stands = |disk: &[_]| Vote::of_disk(NodeId(2), disk).unwrap().candidate_for(&unapplied);
+        assert_eq!((stands(&[stored(SOURCE, 2, 8)]), stands(&forked)), (Some(replica(2)), None));
     }
 
     #[test]
     fn an_annex_keeps_the_votes_of_its_shard_and_of_an_unsplit_source_from_shorter_logs() {
         for annexed in [SOURCE, NEW] {
-            let groups = [
+            let disk = [
                 stored(SOURCE, 2, 3),
                 stored(annexed.annex(), 3, 9),
                 stored(GroupId::DIRECTORY.annex(), 9, 9),
             ];
-            let mut voter = Voter::new(NodeId(2), &groups).unwrap();
-            let votes = [Vec::from_iter(voter.of_shard(&log(2, 2, 3))), voter.of_stateless()].concat();
             let of_annexed = |log| if annexed == NEW { of_new_shard(log) } else { log };
-            let short = elect([of_annexed(log(1, 2, 12))], votes.clone());
-            assert_eq!((short.won, short.unreached.contains(&annexed.first())), (vec![], true));
-            let borrowed = elect([of_annexed(log(1, 3, 9))], votes);
-            assert_eq!((borrowed.won, borrowed.unreached.contains(&annexed.first())), (vec![1], false));
+            assert_eq!(outcome(of_annexed(log(1, 2, 12)), &disk), "loses");
+            assert_eq!(outcome(of_annexed(log(1, 3, 9)), &disk), "has all");
         }
     }
 
     #[test]
-    fn a_replica_that_waits_for_its_first_snapshot_votes_only_for_an_entry_of_its_last_term() {
-        let waiting = StoredGroup { last_index: None, terms: Vec::new(), ..stored(NEW, 4, 0) };
-        let votes = Voter::new(NodeId(2), &[waiting]).unwrap().of_stateless();
-        assert!(elect([of_new_shard(log(1, 3, 12))], votes.clone()).won.is_empty());
-        assert_eq!(elect([of_new_shard(log(1, 4, 10))], votes).won, [1]);
+    fn a_replica_that_has_lost_entries_needs_one_of_their_term_and_vouches_only_for_a_later_term() {
+        let restarted = SavedReplica { base: Position { term: 3, index: 5 }, ..saved(4) }.after_loss();
+        let dropped_at = Some(Position { term: 4, index: 10 });
+        for disk in [
+            [record(SOURCE, SavedGroup::Alive(restarted)), stored(SOURCE.annex(), 3, 9)],
+            [StoredGroup { dropped_at, ..without_entries(stored(SOURCE, 4, 0)) }, stored(NEW, 9, 9)],
+            [stored(SOURCE, 2, 3), without_entries(stored(SOURCE.annex(), 4, 9))],
+        ] {
+            assert_eq!([3, 4, 5].map(|term| outcome(log(1, term, 10), &disk)), ["loses", "wins", "has all"]);
+        }
     }
 
     #[test]
-    fn a_replica_that_has_lost_its_log_votes_only_for_an_entry_of_its_last_term() {
-        let saved =
-            SavedReplica { term: 4, ..SavedReplica::at(replica(2), log(2, 3, 5).last.0, Default::default()) };
-        let state = encode(&SavedGroup::Alive(saved.after_loss()));
-        let lost = StoredGroup { state, last_index: None, terms: Vec::new(), ..stored(SOURCE, 0, 0) };
-        let mut voter = Voter::new(NodeId(2), &[lost, stored(SOURCE.annex(), 3, 9)]).unwrap();
-        let votes = [Vec::from_iter(voter.of_shard(&log(2, 1, 1))), voter.of_stateless()].concat();
-        assert!(elect([log(1, 3, 12)], votes.clone()).won.is_empty());
-        assert_eq!(elect([log(1, 4, 10)], votes).won, [1]);
+    fn a_removed_replica_casts_no_vote_but_proves_the_membership_that_removed_it() {
+        let made_by = Position { term: 2, index: 7 };
+        let alone = Membership { version: 2, made_by, ..Membership::founding([NodeId(1)]) };
+        let recovery_state = RecoveryState { membership: alone.clone(), ..RecoveryState::default() };
+        let removed = [record(SOURCE, SavedGroup::Removed(Tombstone { id: replica(2), recovery_state }))];
+        let with = |membership| {
+            let mut log = log(1, 3, 9);
+            log.memberships.push(membership);
+            log
+        };
+        assert_eq!(outcome(log(1, 3, 9), &removed), "loses");
+        assert_eq!(outcome(with(alone.clone()), &removed), "has all");
+        assert_eq!(
+            outcome(with(Membership { made_by: Position { term: 3, index: 7 }, ..alone }), &removed),
+            "loses"
+        );
+        let successor = SavedReplica { id: ReplicaId { serial: 4, ..replica(2) }, ..saved(3) };
+        assert_eq!(outcome(log(1, 3, 9), &[record(SOURCE, SavedGroup::Alive(successor))]), "loses");
     }
 }

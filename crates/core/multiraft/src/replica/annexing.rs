@@ -8,10 +8,12 @@ use tollgate_topology::{Now, ReplicaId};
 use super::{Fork, Replica};
 use crate::StateMachine;
 use crate::annex::{Annex, AnnexAppend, Refusal};
-use crate::disk::{Disk, Entry};
+use crate::codec::encode;
+use crate::disk::{Disk, Entry, LogWrite};
 use crate::hashes::{HashedPosition, Stamp, hashed_position};
 use crate::io::{HostParts, LogWriter};
 use crate::message::{AnnexMessage, Payload, RaftMessage};
+use crate::saved::{SavedAnnex, SavedGroup};
 use crate::starts::Start;
 use crate::timeouts::ASK_AGAIN_AFTER;
 use crate::witnessing::{Contacts, LogView};
@@ -42,8 +44,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.show_annex();
     }
 
+    /// Keeps the record of an annex whose entries were damaged, until the log or another annex has passed them. It tells
+    /// [salvage](crate::Vote) that this disk has acknowledged more than it has.
+    pub fn note_lost_annex(&mut self, log: &mut LogWriter, saved: SavedAnnex) {
+        log.push(LogWrite::Clear(self.group.annex()));
+        log.push(LogWrite::State(self.group.annex(), encode(&SavedGroup::Annex(saved))));
+        self.has_lost_annex = true;
+    }
+
     pub fn delete_annex(&mut self, log: &mut LogWriter) {
-        self.annex.take().into_iter().for_each(|annex| annex.delete(log));
+        if self.annex.take().is_some() | std::mem::take(&mut self.has_lost_annex) {
+            log.push(LogWrite::Clear(self.group.annex()));
+        }
         self.show_annex();
     }
 
@@ -219,6 +231,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Moves the next entries of the replica's own annex into its log, and deletes an annex that the log has passed.
     pub(super) fn poll_annex(&mut self, io: &mut HostParts) {
+        if self.has_lost_annex
+            && self.annex.is_none()
+            && self.has_caught_up()
+            && self.raft.applied_index() <= self.raft.persisted_index()
+        {
+            return self.delete_annex(&mut io.log);
+        }
         let (Some(annex), Some(log)) = (&self.annex, LogView::of(&self.raft, self.state())) else { return };
         let (last, persisted) = (annex.last(), self.raft.persisted_index());
         let has_lost = self.raft.commit_position().term > annex.term() && log.commit_index() <= persisted;

@@ -23,7 +23,7 @@ impl Cluster {
         self.processes[&name].disk.drive.borrow().groups().contains(&SHARD.annex())
     }
 
-    fn unhang(&mut self) {
+    pub fn unhang(&mut self) {
         self.processes.values_mut().for_each(|it| _ = it.take(Input::Hang([false; 2])));
     }
 
@@ -37,7 +37,7 @@ impl Cluster {
 
     /// The processes that are left go on, and come to have the same words.
     #[track_caller]
-    fn expect_recovery(&mut self) {
+    pub fn expect_recovery(&mut self) {
         self.heal();
         self.unhang();
         self.commit("last");
@@ -56,7 +56,7 @@ fn c_behind() -> Cluster {
 }
 
 /// `b` is paused, and the word is committed on `a` and in the annex of `c`.
-fn annexed(word: &str) -> Cluster {
+pub fn annexed(word: &str) -> Cluster {
     let mut cluster = c_behind();
     cluster.only("ac123", "123");
     assert!(cluster.commits_within(1.0, SHARD, word), "{}", cluster.describe());

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use tollgate_multiraft::disk::Disk;
 use tollgate_multiraft::{
     AnnexPiece, Candidate, Election, FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedAnnexes,
-    SalvagedShard, Voter,
+    SalvagedShard, Vote,
 };
 use tollgate_sim::{DiskImage, SimDisk};
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Route};
 
-use crate::cluster::{Cluster, node};
+use crate::cluster::{Cluster, node, short_logs};
 use crate::process::SHARD;
+use crate::staging::UPPER;
 use crate::tape::Tape;
 
 type Words = BTreeMap<GroupId, Vec<String>>;
@@ -21,14 +22,19 @@ struct Disks {
     images: Vec<(NodeId, DiskImage)>,
 }
 
+struct Elected {
+    won: Words,
+    /// The winners that are said to have all that was committed.
+    complete: Words,
+}
+
 impl Cluster {
     /// Whatever salvage calls a shard's end has all that was committed, and it finds one unless too many disks are missing.
     pub fn check_salvage(&self) {
         let (all, founders) = (Vec::from_iter(self.processes.keys().copied()), self.layout.founders);
         for set in 1..1 << all.len() {
             let names = String::from_iter((0..all.len()).filter(|it| set >> it & 1 == 1).map(|it| all[it]));
-            let mut disks =
-                Disks { founders, images: names.chars().map(|it| (node(it), self.image(it))).collect() };
+            let mut disks = self.disks(&names);
             let check = |how: &str, found: Words, may_lose: &dyn Fn(GroupId) -> bool| {
                 for (&group, history) in &self.history {
                     let fault = match found.get(&group) {
@@ -39,16 +45,22 @@ impl Cluster {
                 }
             };
             let (missing, minority) = (all.len() - names.len(), usize::from(founders / 2));
-            let (won, undecided) = disks.elect();
-            check("by their votes", won, &|group| missing + disks.count_empty(group, &undecided) > minority);
+            let Elected { won, complete } = disks.elect();
+            assert_eq!(won, complete, "no disk of {names} is damaged");
+            check("by their votes", won, &|_| missing > minority);
             let marks = self.last_marks();
             let mut marked = disks.follow(&marks);
             // A new shard has committed nothing of its own before its first mark.
             marked.extend(self.history.clone().into_iter().filter(|(group, _)| !marks.contains_key(group)));
             check("by the marks", marked, &|_| missing > minority);
             disks.damage_the_last();
-            check("beside damage", disks.elect().0, &|_| true);
+            check("beside damage", disks.elect().won, &|_| true);
         }
+    }
+
+    fn disks(&self, names: &str) -> Disks {
+        let images = names.chars().map(|it| (node(it), self.image(it))).collect();
+        Disks { founders: self.layout.founders, images }
     }
 
     fn last_marks(&self) -> LastMarks {
@@ -65,36 +77,21 @@ impl Cluster {
 }
 
 impl Disks {
-    /// Gives the winners' words, and the logs that have too few votes.
-    fn elect(&self) -> (Words, Vec<SalvagedShard<Tape>>) {
-        let (annexes, mut candidates, mut votes) = (self.annexes(), Vec::new(), Vec::new());
+    fn elect(&self) -> Elected {
+        let (mut candidates, mut votes) = (Vec::new(), Vec::new());
+        let loans = [SalvagedAnnexes::default(), self.annexes()];
         for (node, image) in &self.images {
-            let mut voter = Voter::new(*node, &mount(image).stored().unwrap()).unwrap();
-            for shard in self.salvage(*node, image, SalvageExtent::WholeLog(&SalvagedAnnexes::default())) {
-                if let Some(vote) = voter.of_shard(&shard) {
-                    votes.push(vote);
-                    candidates.push(candidate(shard));
-                }
-            }
-            votes.extend(voter.of_stateless());
-            let borrowed = self.salvage(*node, image, SalvageExtent::WholeLog(&annexes)).into_iter();
-            candidates.extend(borrowed.filter(|it| voter.of_shard(it).is_some()).map(candidate));
+            let vote = Vote::of_disk(*node, &mount(image).stored().unwrap()).unwrap();
+            let logs = loans.iter().flat_map(|it| self.salvage(*node, image, SalvageExtent::WholeLog(it)));
+            candidates.extend(logs.filter(|it| vote.candidate_for(it).is_some()).map(candidate));
+            votes.push(vote);
         }
-        let Election { won, undecided, .. } = Election::among(candidates, &votes);
-        (won.into_iter().map(|it| (it.group, it.machine.words)).collect(), undecided)
-    }
-
-    /// The disks of the furthest log's members that have no log or annex of the shard, since they have left it or wait for its
-    /// snapshot. They need not count.
-    fn count_empty(&self, group: GroupId, undecided: &[SalvagedShard<Tape>]) -> usize {
-        let furthest = undecided.iter().find(|it| it.group == group);
-        let is_empty = |(node, image): &&(NodeId, DiskImage)| {
-            let logs = self.salvage(*node, image, SalvageExtent::WholeLog(&SalvagedAnnexes::default()));
-            furthest.is_none_or(|log| log.memberships.iter().any(|it| it.on(*node).is_some()))
-                && !logs.iter().any(|it| it.range.contains_prefix(group.first()))
-                && !mount(image).drive.borrow().groups().contains(&group.annex())
-        };
-        self.images.iter().filter(is_empty).count()
+        let Election { won, complete, .. } = Election::among(candidates, &votes);
+        let words = |it: &SalvagedShard<Tape>| (it.group, it.machine.words.clone());
+        Elected {
+            complete: won.iter().filter(|it| complete.contains(&it.range)).map(words).collect(),
+            won: won.iter().map(words).collect(),
+        }
     }
 
     fn follow(&self, marks: &LastMarks) -> Words {
@@ -139,5 +136,56 @@ fn mount(image: &DiskImage) -> SimDisk {
 
 fn candidate(shard: SalvagedShard<Tape>) -> Candidate<SalvagedShard<Tape>> {
     let ((last, hash), memberships) = (shard.last, shard.memberships.clone());
-    Candidate { first: shard.group.first(), last, hash, memberships, content: shard }
+    Candidate { range: shard.range, last, hash, memberships, content: shard }
+}
+
+/// `c` is away while the shard splits. It then fetches the source's snapshot, and hears nothing of the new shard.
+#[test]
+fn a_disk_that_has_skipped_a_split_counts_for_the_new_shard() {
+    let mut cluster = Cluster::form_with(3, short_logs());
+    cluster.only("ab123", "123");
+    cluster.split();
+    cluster.leave_behind('c');
+    cluster.unhang();
+    assert!(cluster.commits_within(2.0, UPPER, "x"));
+    cluster.heal();
+    cluster.until(|cluster| {
+        cluster.hold_back(&format!("{UPPER:?}"));
+        cluster.at('c').host.route(SHARD).is_some_and(|it| it.range != IdRange::ALL)
+    });
+    assert!(!cluster.at('c').disk.drive.borrow().groups().contains(&UPPER));
+    cluster.check_salvage();
+}
+
+/// `c` has no state of the new shard, and has voted for a leader that has stored no entry since.
+#[test]
+fn a_disk_that_has_only_a_later_term_counts_for_the_new_shard() {
+    let mut cluster = Cluster::form_with(3, short_logs());
+    cluster.only("ab123", "123");
+    cluster.split();
+    cluster.leave_behind('c');
+    assert!(cluster.commits_within(2.0, UPPER, "x"));
+    let term = cluster.at('b').host.route(UPPER).unwrap().term;
+    cluster.only("bc b123", "");
+    cluster.until(|cluster| {
+        let route = cluster.at('b').host.route(UPPER).unwrap();
+        route.term > term && route.leader == Some(node('b'))
+    });
+    let disks = cluster.disks("ac");
+    assert!(mount(&disks.images[1].1).drive.borrow().groups().contains(&UPPER));
+    assert_eq!(disks.elect().complete.get(&UPPER), cluster.history.get(&UPPER));
+}
+
+#[test]
+fn a_disk_whose_annex_was_damaged_vouches_for_no_end_until_it_has_caught_up() {
+    let mut cluster = crate::annexes::annexed("x");
+    cluster.at('c').disk.drive.borrow_mut().drop_replica(SHARD.annex(), false);
+    cluster.only("a123 c", "123");
+    for _ in 0..3 {
+        assert_eq!(cluster.disks("bc").elect().complete, Words::new());
+        cluster.restart('c');
+        cluster.run(2.0);
+    }
+    cluster.expect_recovery();
+    cluster.check_salvage();
 }

@@ -147,11 +147,15 @@ async fn no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_an
     Plan::make(folder, "--retire");
 
     assert_says(try_salvage(folder, &behind, "").unwrap(), "another disk may have more");
+    let early = Plan::make(folder, "");
     assert_says(try_salvage(folder, &annexed, "").unwrap(), "stored an annex");
-    assert_says(try_plan(folder, "--plan early.json").unwrap(), "Salvage their other disks again");
+    let again = &format!("{} may have more to give", behind.display());
+    assert_says(early.refusal(&[]), again);
+    assert_says(try_plan(folder, "").unwrap(), again);
+    assert_says(Plan::make(folder, "").refusal(&[]), again);
     try_salvage(folder, &behind, "").unwrap();
     let plan = Plan::make(folder, "");
-    assert_eq!((&plan.json["annexed"], &plan.json["holes"]), (&Value::Null, &serde_json::json!([])));
+    assert_eq!((&plan.json["unfinished"], &plan.json["holes"]), (&Value::Null, &serde_json::json!([])));
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 14]);
     assert_eq!(new.audit().await.unspent, 140);
@@ -165,14 +169,48 @@ async fn an_annex_saves_its_acks_without_witnesses_too() {
     let salvage = |disk| try_salvage(folder, disk, "--without-witnesses").unwrap();
     salvage(&behind);
     assert_says(salvage(&annexed), "stored an annex");
-    let early = try_plan(folder, "--old-cluster-is-stopped --plan early.json").unwrap();
-    assert_says(early, "Salvage their other disks again");
+    let early = Plan::make(folder, "--old-cluster-is-stopped");
+    assert_eq!(early.json["unproved_shards"], 6);
+    assert_says(early.refusal(&[]), &format!("{} may have more to give", behind.display()));
     salvage(&behind);
     let plan = Plan::make(folder, "--old-cluster-is-stopped");
-    assert_eq!((&plan.json["annexed"], &plan.json["unproved"]), (&Value::Null, &Value::Null));
+    assert_eq!((&plan.json["unproved_shards"], &plan.json["unproved"]), (&Value::Null, &Value::Null));
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 14]);
     assert_eq!(new.audit().await.unspent, 140);
+}
+
+#[tokio::test]
+async fn a_restore_goes_on_without_an_unfinished_disk_only_once_its_reading_is_deleted() {
+    let (old, coins, [behind, annexed]) = an_old_log_and_an_annex().await;
+    let folder = old.local.dir();
+    Plan::make(folder, "--retire");
+    [behind, annexed].iter().for_each(|disk| drop(try_salvage(folder, disk, "").unwrap()));
+    let plan = Plan::make(folder, "");
+    assert_says(plan.refusal(&[]), "salvage is not finished");
+    for store in old.local.archive_dirs() {
+        fs::remove_file(store.join(plan.json["unfinished"][0]["file"].as_str().unwrap())).unwrap();
+    }
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&new, &coins[8..]).await, [PaymentState::MaybeLost { for_good: false }; 6]);
+}
+
+/// Only the marks prove a lone disk's last entries.
+#[tokio::test]
+async fn a_disk_that_was_salvaged_before_the_witnesses_were_found_is_salvaged_again() {
+    let mut old = unarchived(3).await;
+    old.local.node_mut(2).kill();
+    let mut coins = Vec::new();
+    for shard in old.shards().await {
+        coins.push(old.coin_on(&shard, &old.alice).await);
+    }
+    old.local.kill_all();
+    let (folder, disk) = (old.local.dir(), old.local.node(1).data_dir());
+    try_salvage(folder, &disk, "--without-witnesses").unwrap();
+    assert_says(Plan::make(folder, "--retire").refusal(&[]), "may have more to give");
+    try_salvage(folder, &disk, "").unwrap();
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 6]);
 }
 
 /// A leader stores a payment that reaches no other replica, and its successor accepts a rival. Returns the nodes, that
