@@ -1,8 +1,9 @@
 //! Reading the payments beyond the cut, from the archive and from the tails that salvage and followers have stored.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, future::try_join_all, stream};
 use tollgate_archive::{Accepted, Error, Finding, StreamCursor, Tail, Tails};
@@ -20,6 +21,8 @@ use crate::ranges::covers;
 use crate::{OldCluster, OldEpoch};
 
 const FILES_AT_ONCE: usize = 16;
+/// Payments that are further apart are looked for by separate searches of the archive.
+const SEARCH_BEYOND_US: u64 = 60_000_000;
 
 pub(crate) struct Survivors {
     /// In the order of their timestamps.
@@ -44,6 +47,9 @@ struct Seen<'a> {
     serials: HashMap<PaymentId, u64>,
     /// Those of tails, by their shard and serial.
     ids: HashMap<(u32, u64), PaymentId>,
+    opened_at: u64,
+    /// The payments of tails at or below the cut whose serials are archived, each with its timestamp and its file's name.
+    assumed: HashMap<(PaymentId, u64), (u64, Arc<str>)>,
 }
 
 impl OldEpoch {
@@ -79,7 +85,15 @@ impl OldEpoch {
         ];
 
         let (believes_watermarks, mut spans) = (!self.went_back, Vec::new());
-        let mut seen = Seen { cut, believes_watermarks, archived: &archived, serials, ids: HashMap::new() };
+        let mut seen = Seen {
+            cut,
+            believes_watermarks,
+            archived: &archived,
+            serials,
+            ids: HashMap::new(),
+            opened_at: self.opened_at(),
+            assumed: HashMap::new(),
+        };
         let ledger = Ledger { id: self.source.signing_ledger(u64::MAX), issuer };
         let mut verifier = Verifier::new(ledger, Backend::fastest(), rand::random());
         let read = async |(name, copies): &(String, Vec<Tails>)| (name.clone(), read_any(name, copies).await);
@@ -88,6 +102,7 @@ impl OldEpoch {
             .buffered(FILES_AT_ONCE)
             .chain(stream::iter(others.map(|(name, tails)| (name.to_owned(), Ok(tails)))));
         while let Some((name, tails)) = files.next().await {
+            let name = Arc::<str>::from(name);
             let mut take = |tails: Vec<Tail>| {
                 // A drill's cluster has the same ledger ID and epoch as a real restore would, but other signatures.
                 if let Some(last) =
@@ -100,7 +115,7 @@ impl OldEpoch {
                 for tail in tails {
                     spans.push(Span::of(&tail));
                     for payment in tail.payments {
-                        if seen.is_new(tail.range, &payment)? {
+                        if seen.is_new(&name, tail.range, &payment)? {
                             visit(payment);
                         }
                     }
@@ -109,6 +124,7 @@ impl OldEpoch {
             };
             take(tails.map_err(|error| unreadable(&name, error))?).with_context(|| unusable(&name))?;
         }
+        self.check_archived(std::mem::take(&mut seen.assumed)).await?;
         let undecided = undecided.iter().flatten().flat_map(|it| &it.payments).filter(|it| !seen.has(it));
         let unproved = HashSet::<_>::from_iter(undecided.map(|it| it.id)).len() as u64;
 
@@ -126,6 +142,23 @@ impl OldEpoch {
             unproved,
             open,
         })
+    }
+
+    /// A cluster that was started from a backup gives serials out again, whether or not anybody has noticed. So an archived serial
+    /// does not show that a payment is archived.
+    async fn check_archived(&self, mut assumed: HashMap<(PaymentId, u64), (u64, Arc<str>)>) -> Result<()> {
+        let mut times = Vec::from_iter(assumed.values().map(|(time, _)| *time));
+        times.sort_unstable();
+        // After such a start, a payment may follow a watermark that is above it.
+        for run in times.chunk_by(|a, b| self.went_back || b - a < SEARCH_BEYOND_US) {
+            let window = run[0]..=if self.went_back { u64::MAX } else { run[run.len() - 1] };
+            let _progress = step("Comparing salvaged payments with the archive", "");
+            self.source
+                .visit_payments(IdRange::ALL, window, |it| _ = assumed.remove(&(it.id, it.serial)))
+                .await?;
+        }
+        let first = assumed.into_iter().min_by_key(|(_, (time, _))| *time);
+        first.map_or(Ok(()), |((id, _), (_, file))| Err(contradiction(id).context(unusable(&file))))
     }
 
     /// The time up to which the archive has every payment that is at hand.
@@ -186,6 +219,10 @@ fn unreadable(name: &str, error: Error) -> anyhow::Error {
     anyhow::Error::new(error).context(advice)
 }
 
+fn contradiction(id: PaymentId) -> anyhow::Error {
+    anyhow!("its payment {id} contradicts another source")
+}
+
 fn unusable(name: &str) -> String {
     format!("cannot use {name}. Salvage its disk again, or delete it from every store to go on without it")
 }
@@ -201,7 +238,12 @@ impl Seen<'_> {
     }
 
     /// It fails if the payment, which a shard of this `range` accepted, cannot be of one history with the others.
-    fn is_new(&mut self, range: IdRange, &Accepted { id, serial, timestamp, .. }: &Accepted) -> Result<bool> {
+    fn is_new(
+        &mut self,
+        file: &Arc<str>,
+        range: IdRange,
+        &Accepted { id, serial, timestamp, .. }: &Accepted,
+    ) -> Result<bool> {
         let end = self.archived_end(&id);
         let (known, is_archived) = (self.serials.get(&id).copied(), serial <= end.cursor.serial);
         let fits = match is_archived {
@@ -212,7 +254,10 @@ impl Seen<'_> {
                     && *self.ids.entry((range.first, serial)).or_insert(id) == id
             }
         };
-        ensure!(fits, "its payment {id} contradicts another source");
+        ensure!(fits, contradiction(id));
+        if is_archived && known != Some(serial) && timestamp > self.opened_at {
+            self.assumed.insert((id, serial), (timestamp, file.clone()));
+        }
         Ok(!is_archived && self.serials.insert(id, serial).is_none())
     }
 }

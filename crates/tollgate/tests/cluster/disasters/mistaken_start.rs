@@ -70,6 +70,34 @@ async fn after_a_start_from_a_backup_the_plan_believes_no_mark_and_the_newest_di
     assert!(audit.status.success(), "{audit:?}");
 }
 
+#[tokio::test]
+async fn a_salvaged_ack_whose_serial_the_backup_gave_to_another_payment_is_not_dropped_in_silence() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let (shard, stores) = (old.shards().await.remove(0), old.local.archive_dirs());
+    old.coin_on(&shard, &old.alice).await;
+    wait_until_archived(&stores).await;
+    old.back_up().await;
+    old.swap_streams_with_files();
+    let acked = old.coin_on(&shard, &old.alice).await.coin.payment;
+    old.local.cut_power();
+    old.swap_streams_with_files();
+
+    old.put_back_old_marks();
+    old.swap_disks(&[0], &ALL);
+    old.local.wait_until_ready().await.unwrap();
+    old.coin_on(&shard, &old.alice).await;
+    wait_until_archived(&stores).await;
+    old.local.cut_power();
+    let (folder, newest) = (old.local.dir(), crate::backups::backup_of(old.local.node(0)));
+    let salvage = format!("salvage --admin-dir admin --without-witnesses --data-dir {}", newest.display());
+    try_restore(folder, &salvage).unwrap();
+    for _ in ["before the mistake is known", "after"] {
+        let refusal = try_plan(folder, "--old-cluster-is-stopped").unwrap_err();
+        assert_says(refusal, &format!("its payment {acked} contradicts another source"));
+        stores.iter().for_each(|store| std::fs::write(store.join(names::went_back(0)), "").unwrap());
+    }
+}
+
 /// The backup had each shard's first payment. It has stored a watermark above the second: in a segment below the cut, in a
 /// segment at the cut, and in an idle mark.
 #[tokio::test]
