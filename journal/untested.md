@@ -24,7 +24,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | `move-archive` refuses if the ledger's ID in one note is damaged in both old stores. | [manual](../docs/runbook.md) |
 | A store whose calls take 1 to 3 s may get no records of webhooks. | `mirrors/working.rs` |
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
-| `node drain` may call a node empty while a replica there still waits to compare its payments. Entries that a replica has stored but not applied are not compared. | [manual](../docs/replication.md#giving-up-a-state) |
+| Before a replica gives up its state, the entries that it has stored but not applied are not compared with its shard's. | [manual](../docs/replication.md#giving-up-a-state) |
 | A relay cannot tell the ends of claims from new payments, and drops both after 500 ms on a congested link. The simulator's relays do tell them apart. | [entry](decisions/team-routing.md#next-steps) |
 | A joined copy is told `overloaded` in place of a reason such as `parent_unseen`, and admission counts that as unserved. A stream with many such copies may pass for a flood. | `lane/src/copies.rs` |
 | A locker's log takes values of any size, and a page does not count rival bids. Six racing appends of 3 MiB would make a page that no client reads. The index's records are far smaller. | `archive/src/locker_log.rs` |

@@ -124,17 +124,26 @@ pub async fn watch(
 }
 
 async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
-    let mut id = None;
+    let (mut id, mut is_up) = (None, true);
     let progress = |status: ClusterStatus| {
         id = id.or_else(|| find_drained(&status.nodes, node));
         let found = status.nodes.iter().find(|it| Some(it.id) == id);
         let found = found.filter(|it| !matches!(it.state, NodeState::Replaced | NodeState::Removed));
         let found = found.with_context(|| format!("{node} has been removed or replaced"))?;
         ensure!(found.state != NodeState::Active, "the drain was called off");
-        Ok((found.state != NodeState::Drained).then(|| format!("{} replicas left", found.replicas)))
+        let is_voter =
+            status.shards.iter().chain([&status.directory]).any(|it| it.voters.contains(&found.id));
+        let why = if is_voter {
+            ""
+        } else {
+            ", until their shards are shown to have all their payments. See `tollgate status`"
+        };
+        is_up = found.up;
+        Ok((found.state != NodeState::Drained).then(|| format!("{} replicas left{why}", found.replicas)))
     };
     watch(admins(to)?, "drain", progress).await?;
-    println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
+    let state = if is_up { "is empty. Switch it off" } else { "is down, and no shard counts on it" };
+    println!("{node} {state}; to forget it for good: tollgate node remove {node}");
     Ok(())
 }
 

@@ -64,6 +64,8 @@ pub(crate) struct ShardHost<'a> {
     pub steady: bool,
     /// The node's last report, or `None` if the node is not up.
     pub heard: Option<&'a LastReport>,
+    /// For a draining node, how many replicas it keeps of groups that it has left.
+    pub leftovers: u32,
 }
 
 pub(crate) struct GroupInfo<'a> {
@@ -88,6 +90,11 @@ impl<'a> ClusterModel<'a> {
             host.heard = monitor.heard(now, host.id);
             host.is_down = monitor.is_down(now, host.id);
             host.steady = monitor.is_steady(now, host.id);
+            if host.node.lifecycle == NodeLifecycle::Draining {
+                let is_member =
+                    |group| view.routes().any(|it| it.group == group && it.membership.on(host.id).is_some());
+                host.leftovers = monitor.held_by(now, host.id).filter(|&it| !is_member(it)).count() as u32;
+            }
             host.lost = match host.node.lifecycle {
                 NodeLifecycle::Active => false,
                 NodeLifecycle::Draining => monitor.is_overdue(now, host.id, view),
@@ -213,6 +220,7 @@ impl<'a> ShardHosts<'a> {
                 is_down: false,
                 steady: false,
                 heard: None,
+                leftovers: 0,
             }
         };
         let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };

@@ -245,8 +245,8 @@ fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), Command
 }
 
 fn check_drained_or_down(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
-    match cluster.groups_on(node).count() {
-        replicas @ 1.. if cluster.hosts[node].is_up() => Err(CommandError::NotDrained(replicas as u32)),
+    match cluster.groups_on(node).count() as u32 + cluster.hosts[node].leftovers {
+        replicas @ 1.. if cluster.hosts[node].is_up() => Err(CommandError::NotDrained(replicas)),
         _ => Ok(()),
     }
 }

@@ -59,6 +59,7 @@ pub(crate) struct LastReport {
 #[derive(Clone, Default)]
 pub(crate) struct LaneReplicas {
     replicas: Vec<ReplicaReport>,
+    has_reported: bool,
     /// The time in the stamp that the report echoed. It was made after that, however late it arrived.
     made_after: Now,
 }
@@ -143,7 +144,8 @@ impl ClusterMonitor {
             .filter(|heard| heard.incarnation == incarnation && now < heard.at + DOWN_AFTER)
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), LaneReplicas::default());
-        replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
+        replicas[usize::from(lane)] =
+            LaneReplicas { replicas: lane_report.replicas, has_reported: true, made_after };
         let LaneReport {
             build, memory, disk, traffic, stopping, alarms, wall_clock, saved_view_version, ..
         } = lane_report;
@@ -254,6 +256,17 @@ impl ClusterMonitor {
         self.nodes.get(&node).filter(|heard| now < heard.at + DOWN_AFTER)
     }
 
+    /// The groups of which the node may still have a replica, by its own word. One that is down keeps those that were removed before
+    /// it fell silent, since it had yet to show that their groups have all their payments.
+    pub fn held_by(&self, now: Now, node: NodeId) -> impl Iterator<Item = GroupId> {
+        let is_up = self.heard(now, node).is_some();
+        let lanes = self.nodes.get(&node).into_iter().flat_map(|heard| &heard.lanes);
+        let routes = lanes.flat_map(|lane| &lane.replicas).map(|report| &report.route);
+        routes
+            .filter(move |it| is_up || (it.membership.version > 0 && it.membership.on(node).is_none()))
+            .map(|it| it.group)
+    }
+
     /// What the node's wall clock reads by now, if it is up.
     pub fn wall_clock(&self, now: Now, node: NodeId) -> Option<Timestamp> {
         self.heard(now, node).map(|heard| heard.wall_clock + now.saturating_sub(heard.at))
@@ -311,6 +324,10 @@ impl ClusterMonitor {
 }
 
 impl LastReport {
+    pub fn has_all_lanes(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.has_reported)
+    }
+
     pub fn replica(&self, group: GroupId) -> Option<&ReplicaReport> {
         self.lane_of(group).replicas.iter().find(|report| report.route.group == group)
     }

@@ -32,7 +32,7 @@ pub struct LaneReport {
     /// What is wrong at the node that the directory cannot see for itself. At most one of each kind.
     pub alarms: Vec<Alarm>,
     pub wall_clock: Timestamp,
-    /// The replicas of this lane, including the directory's if it is here.
+    /// The replicas of this lane, including the directory's if it is here, and any of a shard that is removed but not yet deleted.
     pub replicas: Vec<ReplicaReport>,
     /// Since format 27.
     pub disk: Option<DiskUsage>,

@@ -9,7 +9,7 @@ use crate::{
     ShardStatus, Traffic, ZoneStatus,
     alarms::alarms,
     cluster::{ClusterModel, GroupInfo, ShardHost},
-    monitor::ClusterMonitor,
+    monitor::{ClusterMonitor, LastReport},
     planner::Planner,
 };
 
@@ -78,9 +78,11 @@ fn nodes(
     let loads = cluster.loads(|group| group.load().into());
     let status = |host: &ShardHost| {
         let (held, profile) = (&holdings[host.id], host.node.profile.clone());
+        let replicas = held.replicas + host.leftovers;
+        let is_known = host.heard.map_or(host.is_down, LastReport::has_all_lanes);
         let state = match host.node.lifecycle {
             NodeLifecycle::Active => NodeState::Active,
-            NodeLifecycle::Draining if held.replicas == 0 => NodeState::Drained,
+            NodeLifecycle::Draining if replicas == 0 && is_known => NodeState::Drained,
             NodeLifecycle::Draining => NodeState::Draining,
             NodeLifecycle::GivenUp => NodeState::GivenUp,
             NodeLifecycle::Replaced | NodeLifecycle::Removed if held.replicas == 0 => return None,
@@ -98,7 +100,7 @@ fn nodes(
             up: host.is_present(),
             silent_s: monitor.silence(now, host.id).as_secs(),
             clock_offset_s: offset_s(monitor.wall_clock(now, host.id), median_clock),
-            replicas: held.replicas,
+            replicas,
             leaders: held.leaders,
             partners: held.partners.len() as u32,
             coins: held.coins,

@@ -110,7 +110,7 @@ impl Reporter {
             slow_voters: host.slow_voters(status.group),
             ..self.report(now, host.machine(status.group), status)
         };
-        host.statuses().map(report).collect()
+        host.statuses().chain(host.removed_statuses()).map(report).collect()
     }
 
     fn report<H: History>(
