@@ -211,13 +211,16 @@
 - [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)
 - [A restore took two servers' buckets of one name for one store](buckets-of-one-name.md)
 - [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
+- [A damaged annex left no trace, so a plan showed no doubt](damaged-annex-leaves-no-trace.md)
 - [A damaged `watermark` of an earlier epoch kept a restored cluster from starting](damaged-mark-of-an-ended-epoch.md)
+- [Without witnesses, two disks of three lost acks if one had missed a split](disk-without-a-record-casts-no-vote.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [After a start from a backup, a restore called a sound segment damaged](false-watermarks.md)
 - [`--give-up-plan` also hid the later plan that had founded a cluster](given-up-plan-hides-a-later-one.md)
 - [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
+- [Salvage in the wrong order lost an annex's acks](order-of-salvage-loses-acks.md)
 - [After a start from a backup, a restore dropped acks and said that none was missing](plan-believes-a-backup.md)
 - [`node rebuild` could not use a survivor that had stored its own removal](rebuild-after-a-stored-removal.md)
 - [`node rebuild` could not use a survivor that was being moved away](rebuild-amid-a-move.md)
@@ -236,6 +239,7 @@
 - [A restored node ran the old cluster's logs, and stopped the new cluster](restored-node-runs-old-data.md)
 - [`plan --retire` stopped a cluster for good, and then refused](retires-and-then-refuses.md)
 - [`plan --retire` took abandoned witnesses for a quorum](retiring-the-abandoned-witnesses.md)
+- [A salvaged ack was dropped in silence if a backup had reused its serial](reused-serial-hides-a-salvaged-ack.md)
 - [Salvage refused a whole disk for one file that it could not read](salvage-stops-at-a-bad-file.md)
 - [Salvage without witnesses dropped acks that every disk held](salvage-without-witnesses-drops-acks.md)
 - [A second restore passed once the old witnesses were off](second-restore-on-silence.md)
@@ -457,6 +461,7 @@
 - [`feed --until now` left out acked payments if its clock was slow](feed-until-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A follower whose directory was unmounted wrote to the mount point, with no alarm](follower-fills-a-mount-point.md)
+- [In a restored cluster, a follower needed the archive for its first start](follower-needs-the-archive-to-begin.md)
 - [New payments waited behind a follower's read-back](follower-reads-back-first.md)
 - [A follower began by the clock, and stored nothing after a stop or in an outage](follower-starts-by-the-clock.md)
 - [While the archive was down, a follower could not pass a split, or make its first start](follower-stops-at-a-split.md)
@@ -473,6 +478,7 @@
 ## Operations
 
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
+- [A drain called a node empty while it kept a replica in doubt](drain-ignores-a-replica-in-doubt.md)
 - [`node drain` gave up when one endpoint died, and could watch another node](drain-watch.md)
 - [Empty disks founded the same ledger again from a read-only folder](founder-starts-twice.md)
 - [IPv6 hosts gave bad URLs, and a failed `init` could not be repeated](hosts-and-a-failed-init.md)

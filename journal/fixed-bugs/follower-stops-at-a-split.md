@@ -2,7 +2,7 @@
 
 Subject: The feed
 
-- **Outcome:** Fixed, except [in a restored cluster](../open-bugs/follower-needs-the-archive-to-begin.md).
+- **Outcome:** Fixed, and later [in a restored cluster](follower-needs-the-archive-to-begin.md) too.
 - **Test:** `a_follower_that_has_missed_a_split_needs_no_archive`, which was expected to fail, and the two tests after it.
 - **Cost:** One new call between nodes, in format 26.
 

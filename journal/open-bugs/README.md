@@ -10,7 +10,6 @@
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
-- [In a restored cluster, a follower needs the archive for its first start](follower-needs-the-archive-to-begin.md)
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)

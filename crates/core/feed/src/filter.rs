@@ -67,6 +67,13 @@ impl FeedRequest {
         FeedFilter { range: self.cursor.range, since: self.cursor.since, owners: self.owners.clone() }
     }
 
+    /// Whether the cursor is new, and may leave out all epochs before `epoch`, which only the archive has. Either it wants no earlier
+    /// payment, or its reader knows of this epoch and needs only what the archive lacks.
+    pub fn may_begin_in(&self, epoch: u32) -> bool {
+        let is_past_unwanted = self.cursor.began == u64::MAX || self.cursor.issued_in == Some(epoch);
+        self.may_skip_archived && self.cursor.epoch().is_none() && is_past_unwanted
+    }
+
     /// The filter for the payments that a shard has when it is first read.
     pub fn opening_filter(&self) -> FeedFilter {
         FeedFilter { since: self.cursor.since.max(self.cursor.began), ..self.filter() }

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use tokio::sync::{Semaphore, mpsc};
-use tollgate_archive::{Archive, Epoch};
-use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedRequest};
-use tollgate_topology::ClientId;
+use tollgate_archive::{Archive, Epoch, StreamCursor};
+use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedPlace, FeedRequest};
+use tollgate_topology::{ClientId, IdRange};
 
 use super::pace::READS_AT_ONCE;
 use super::shared::Feed;
+use super::spool::fronts_in;
 use super::stream::{ServedFeedCall, StreamReader};
 
 /// A reader gives up on a message that takes 3 s, so each must cross a narrow link well within that.
@@ -47,11 +48,17 @@ async fn serve(
     request: FeedRequest,
     sender: &mpsc::Sender<Result<FeedBatch, FeedError>>,
 ) -> Result<(), FeedError> {
+    let skips_past = feed.only_epoch.is_none() && request.may_begin_in(feed.epoch);
     let (filter, opening_filter, mut cursor) = (&request.filter(), &request.opening_filter(), request.cursor);
     if cursor.ledger().is_some_and(|ledger| ledger != feed.ledger) {
         return Err(FeedError::Invalid("the cursor is another ledger's".into()));
     }
     check_issuing_cluster(feed, &cursor).await?;
+    if skips_past {
+        let batch = begin_present_epoch(feed, &cursor).await?;
+        cursor.apply(&batch)?;
+        _ = sender.send(Ok(batch)).await;
+    }
     loop {
         let next_epoch = next_epoch(feed, &cursor)?;
         let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
@@ -125,6 +132,25 @@ async fn check_issuing_cluster(feed: &Feed, cursor: &FeedCursor) -> Result<(), F
         ))),
         Err(error) => Err(FeedError::Unavailable(error.to_string())),
     }
+}
+
+/// Only the archive knows where the epoch's streams begin. If this node has yet to reach it, the spools' fronts will do.
+async fn begin_present_epoch(feed: &Feed, cursor: &FeedCursor) -> Result<FeedBatch, FeedError> {
+    if let Ok(archive) = any_store(feed) {
+        return Ok(cursor.begin_epoch(feed.ledger, archive.epoch(), feed.epoch));
+    }
+    let fronts = fronts_in(feed, IdRange::ALL).await;
+    let fronts = fronts.ok_or_else(|| FeedError::Unavailable("no replica of some shard answers".into()))?;
+    let place = |StreamCursor { epoch, range, position, serial, .. }| FeedPlace {
+        epoch,
+        range,
+        position,
+        serial,
+        watermark: 0,
+        is_ended: false,
+    };
+    let places = fronts.into_iter().filter(|it| it.range.overlaps(&cursor.range())).map(place).collect();
+    Ok(FeedBatch::Epoch { ledger: feed.ledger, places, issued_in: None })
 }
 
 /// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use tollgate_archive::{Record, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedFilter, FeedPlace};
 use tollgate_lane::SpoolTail;
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, IdRange, NodeId};
 
 use super::pace::{PacedRead, READ_BYTES, RecordSource};
 use super::shared::Feed;
@@ -75,11 +75,17 @@ pub(super) async fn skip_trimmed(feed: &Feed, place: FeedPlace, filter: &FeedFil
     if place.epoch != feed.epoch {
         return None;
     }
-    let mut fronts = vec![front_of(feed, place.shard()).await.filter(|it| it.position > place.position)?];
-    while let Some(last) = fronts.last().map(|it| it.range.last).filter(|last| *last < place.range.last) {
+    let fronts = fronts_in(feed, place.range).await.filter(|it| it[0].position > place.position)?;
+    Some(place.skip_to(&fronts, filter))
+}
+
+/// The fronts of the spools that together cover the range, which begins with a shard.
+pub(super) async fn fronts_in(feed: &Feed, range: IdRange) -> Option<Vec<StreamCursor>> {
+    let mut fronts = vec![front_of(feed, range.first).await?];
+    while let Some(last) = fronts.last().map(|it| it.range.last).filter(|last| *last < range.last) {
         fronts.push(front_of(feed, last + 1).await?);
     }
-    Some(place.skip_to(&fronts, filter))
+    Some(fronts)
 }
 
 /// Where some replica's spool begins. All that comes before is archived.

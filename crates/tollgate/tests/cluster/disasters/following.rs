@@ -219,28 +219,54 @@ async fn a_followers_first_start_needs_no_archive_even_if_no_node_has_reached_it
     wait_until_stored(&cluster, 0, &[coin]).await;
 }
 
-#[tokio::test]
-async fn a_restored_clusters_first_follower_needs_no_archive() {
+/// Returns a restored cluster whose stores are down, and coins that it has accepted since. The old cluster is followed if `has_cursor`.
+async fn restored_without_stores(has_cursor: bool) -> (TestCluster, TestCluster, Vec<Input>) {
     let mut old = TestCluster::start_as(spec(1)).await;
     old.coins(12).await;
+    if has_cursor {
+        let _follower = follow(&old);
+        let is_saved = async || Tails::read_cursors(&standby(&old)).await.unwrap().pop();
+        eventually("a saved cursor", is_saved).await;
+    }
     wait_until_archived(&old.local.archive_dirs()).await;
     old.local.kill_all();
     let local = Plan::make(old.local.dir(), "--retire").found(spec(1), &[]).unwrap();
     let cluster = start(local, &old.issuer, &old.alice).await;
-    let coin = cluster.coins(12).await[0];
+    if has_cursor {
+        fs::rename(old.local.dir().join("standby"), cluster.local.dir().join("standby")).unwrap();
+    }
+    cluster.coins(12).await;
+    cluster.wait_until_archived().await;
     old.swap_stores_with_empty_ones();
-    let _follower = follow(&cluster);
-    tollgate_known_bug::known_bug_async(
-        "follower-needs-the-archive-to-begin",
-        "the follower is behind",
-        async {
-            tokio::select! {
-                () = wait_until_stored(&cluster, 0, std::slice::from_ref(&coin)) => {}
-                () = wait_until_logged(&cluster, "follower_behind") => panic!("the follower is behind"),
-            }
-        },
-    )
-    .await;
+    let coins = cluster.coins(12).await;
+    (old, cluster, coins)
+}
+
+async fn assert_is_followed(cluster: &TestCluster, mut coins: Vec<Input>) {
+    let _follower = follow(cluster);
+    coins.extend(cluster.coins(12).await);
+    wait_until_stored(cluster, 1, &coins).await;
+    wait_until_logged(cluster, "is up to date").await;
+}
+
+#[tokio::test]
+async fn a_restored_clusters_first_follower_needs_no_archive() {
+    let (_old, cluster, coins) = restored_without_stores(false).await;
+    assert_is_followed(&cluster, coins).await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_cursor_is_from_before_the_restore_needs_no_archive() {
+    let (_old, cluster, coins) = restored_without_stores(true).await;
+    assert_is_followed(&cluster, coins).await;
+}
+
+#[tokio::test]
+async fn a_follower_can_begin_at_a_restored_node_that_has_restarted_without_its_stores() {
+    let (_old, mut cluster, coins) = restored_without_stores(false).await;
+    cluster.local.node_mut(0).restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+    assert_is_followed(&cluster, coins).await;
 }
 
 #[tokio::test]

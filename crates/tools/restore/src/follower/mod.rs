@@ -142,16 +142,16 @@ impl Following<'_> {
             return Ok(());
         };
         let since = earlier_by(now.watermark, self.follower.keep_for.max(LEAST_READ_BACK));
-        // A new cursor needs the archive, so an old one is given up only if the scout shows that to work. One that is
-        // in a later epoch than the cluster is a drill's.
+        // An old cursor is given up only if the scout shows that a new one works. One of an earlier epoch would need the
+        // archive, and one of a later epoch is a drill's.
         let is_useless = |main: &FeedCursor| {
-            scout.beginning.is_none()
-                && present.complete_until() > 0
-                && (main.complete_until().max(main.since()) < earlier_by(since, LEAST_READ_BACK)
-                    || main.issued_in() > present.issued_in())
+            let is_old = main.complete_until().max(main.since()) < earlier_by(since, LEAST_READ_BACK);
+            present.complete_until() > 0
+                && ((scout.beginning.is_none() && is_old) || main.issued_in() != present.issued_in())
         };
         if self.main.as_ref().is_none_or(|main| is_useless(main.read())) {
-            self.main = Some(self.copier(FeedCursor::new(IdRange::ALL, since), now.epoch)?);
+            self.main =
+                Some(self.copier(FeedCursor::new(IdRange::ALL, since).as_issued_in(now.epoch), now.epoch)?);
         }
         Ok(())
     }
