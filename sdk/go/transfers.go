@@ -69,7 +69,7 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
 
-// Transfers moves money between owners. Any number of goroutines and servers may repeat a call with its key, for 30 days,
+// Transfers moves money between owners. Any number of goroutines and servers may repeat a call with its key,
 // and it pays once. The index's token needs the scopes `pay` and `feed`.
 //
 // A call returns once the payment is final. A [*RefusalError] says who was paid, if anybody. After any other error, or a

@@ -42,7 +42,7 @@ export interface RefundOptions extends Omit<TransferOptions, "reference"> {
 }
 
 /**
- * Moves money between owners. Any number of tasks and servers may repeat a call with its key, for 30 days, and it pays once.
+ * Moves money between owners. Any number of tasks and servers may repeat a call with its key, and it pays once.
  *
  * A call resolves once the payment is final. `RefusedError` says who was paid, if anybody. After any other error, or a crash,
  * repeat the call with the same key. It throws `InDoubtError` when its signal ends, or after a minute without progress.

@@ -61,7 +61,7 @@ pub use proof::{MAX_PROOF_BYTES, Proof, Terms};
 pub use proposal::Proposal;
 pub use records::{InputRecord, OutputRecord};
 pub use reference::show_reference;
-pub use request::{Payee, PaymentRequest};
+pub use request::{Payee, PaymentRequest, REFUND_PREFIX};
 pub use rotation::{Appointment, Charter, InvalidRotation, MAX_DECIMALS, Rotation};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

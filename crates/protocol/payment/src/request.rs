@@ -8,6 +8,8 @@ use crate::id::as_text;
 use crate::{Address, Amount, Asset, LedgerId, MAX_REFERENCE_BYTES, ParseError, Payment, PublicKey};
 
 const SCHEME: &str = "tollgate";
+/// What a refund's reference begins with.
+pub const REFUND_PREFIX: &str = "refund:";
 
 /// An invoice, written `tollgate:ADDRESS?amount=250&reference=order-42&ledger=ID`.
 #[derive(Clone, PartialEq, Eq)]

@@ -119,11 +119,14 @@ impl Snapshot<'_> {
         totals_at(&mut self.transaction, accounts, u64::MAX).await
     }
 
-    /// How much an account has sent in payments with this reference.
+    /// How much an account has sent in payments with this reference, which is a refund's.
     pub async fn sent_with(&mut self, account: Account, reference: &[u8]) -> Result<u64> {
         let [from, to] = [0, u64::MAX].map(|it| Position::end_of(it).key(&account.label_head(reference)));
         let sql = "SELECT posting FROM keyed_entries WHERE label > $1 AND label <= $2";
-        let rows = self.transaction.run(sql, row![from, to]).await?;
-        rows.iter().try_fold(0u64, |sum, row| Ok(sum.saturating_add(row[0].decode::<Posting>()?.sent())))
+        let mut amounts = self.earlier_refunds(row![&from[..], &to[..]]).await?;
+        for row in self.transaction.run(sql, row![from, to]).await? {
+            amounts.push(row[0].decode::<Posting>()?.sent());
+        }
+        Ok(amounts.into_iter().fold(0, u64::saturating_add))
     }
 }

@@ -10,8 +10,8 @@ use crate::sql::{Access, Pool, Transaction, Value, row};
 use crate::{Account, Position, Totals, coins};
 
 /// The version of the tables, and of what is encoded in them.
-pub(crate) const FORMAT: u32 = 4;
-/// This one and the next are [upgraded](Database::upgrade).
+pub(crate) const FORMAT: u32 = 5;
+/// This one and those after it are [upgraded](Database::upgrade).
 const OLDEST_FORMAT: u32 = 2;
 const COINS_AT_ONCE: u32 = 50_000;
 
@@ -106,6 +106,7 @@ impl Database {
         transaction.script(include_str!("schema.sql")).await?;
         transaction.script(include_str!("hooks.sql")).await?;
         transaction.script(include_str!("transfers.sql")).await?;
+        transaction.script(include_str!("earlier.sql")).await?;
         Ok(Some(Creation { transaction, database: self, cut_us: None }))
     }
 

@@ -1,4 +1,4 @@
-//! The keys of transfers that have paid. They come from the feed like the entries, and last as long.
+//! The keys of transfers that have paid. They come from the feed like the entries, and last for good.
 
 use std::collections::HashMap;
 
@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use tollgate_payment::{Output, Payment, PaymentId, PublicKey, TransferKey};
 
-use crate::sql::{Transaction, Value, row};
+use crate::sql::{Row, Transaction, Value, row};
 use crate::{Position, Posting, Snapshot};
 
 /// A hash of what a transfer is for, and not of the coins that pay it.
@@ -56,9 +56,17 @@ fn row_of(posting: &Posting) -> Option<(Vec<u8>, Paid)> {
     Some((posting.position().key(&[&posting.owner.0[..], &key].concat()), paid))
 }
 
+fn rows_of(postings: &[Posting]) -> Vec<Row> {
+    postings.iter().filter_map(row_of).map(|(key, paid)| row![key, Value::encode(&paid)]).collect()
+}
+
 pub(crate) async fn add(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
-    let rows = postings.iter().filter_map(row_of).map(|(key, paid)| row![key, Value::encode(&paid)]);
-    transaction.insert("paid_keys", &Vec::from_iter(rows)).await
+    transaction.insert("paid_keys", &rows_of(postings)).await
+}
+
+/// The table may have some of them.
+pub(crate) async fn add_again(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
+    transaction.insert_missing("paid_keys", &rows_of(postings)).await
 }
 
 pub(crate) async fn remove(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {

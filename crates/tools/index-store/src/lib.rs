@@ -7,7 +7,7 @@
 //! Invariants:
 //! 1. Every posting that a reader's stored cursor has passed is in the inbox or is settled.
 //! 2. A partition's entries, coins and paid keys are exactly the ledger at its settled time. One transaction moves them all, and it
-//!    takes only postings later than that time, so none counts twice.
+//!    takes only postings later than that time, so none counts twice. Only the keys from before an export [come later](Lack).
 //! 3. Only a [rewind](Database::rewind) moves that time back, and it takes every cursor along.
 //!
 //! Each database keeps these by itself. No transaction spans two.
@@ -16,6 +16,7 @@ mod account;
 mod bodies;
 mod coins;
 mod database;
+mod earlier;
 mod hook_log;
 mod hooks;
 mod inbox;
@@ -34,6 +35,7 @@ mod upgrade;
 pub use account::Account;
 pub use bodies::Place;
 pub use database::{Creation, Database, Layout, Misfit, State};
+pub use earlier::Lack;
 pub use hook_log::{LogCursor, LogPage, Reach};
 pub use hooks::{Hook, HookId, Overtaken};
 pub use inbox::{Appended, complete_time, reader_range};

@@ -5,7 +5,9 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_feed::Accepted;
-use tollgate_payment::{Amount, Asset, CoinId, Input, Payment, PaymentId, PaymentKind, PublicKey};
+use tollgate_payment::{
+    Amount, Asset, CoinId, Input, Payment, PaymentId, PaymentKind, PublicKey, REFUND_PREFIX,
+};
 
 use crate::{Account, Terms};
 
@@ -107,6 +109,19 @@ impl Posting {
             }
         }
         postings
+    }
+
+    /// Those of them that a transfer must know of, however old they are.
+    pub fn keys_and_refunds_of(accepted: &Accepted) -> Vec<Self> {
+        let payment = Payment::of_valid_bytes(accepted.signed.clone());
+        if payment.key().is_none() && !payment.reference().starts_with(REFUND_PREFIX.as_bytes()) {
+            return Vec::new();
+        }
+        Self::all_of(accepted).into_iter().filter(|it| it.key().is_some() || it.is_refund()).collect()
+    }
+
+    pub(crate) fn is_refund(&self) -> bool {
+        self.reference.starts_with(REFUND_PREFIX.as_bytes()) && self.sent() > 0
     }
 
     pub fn account(&self) -> Account {

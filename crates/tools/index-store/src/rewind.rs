@@ -58,9 +58,9 @@ pub(crate) async fn go_back(
 ) -> Result<()> {
     // An export's balances cannot be undone.
     if time_us < state.start_us || time_us == 0 {
-        transaction
-            .script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked; DELETE FROM paid_keys")
-            .await?;
+        for table in ["entries", "coins", "unbacked", "paid_keys", "earlier_refunds"] {
+            transaction.script(&format!("DELETE FROM {table}")).await?;
+        }
         (time_us, state.start_us) = (0, 0);
     }
     tracing::info!("the index goes back to timestamp {time_us}, in epoch {}", state.epoch);

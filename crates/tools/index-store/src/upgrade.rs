@@ -1,7 +1,8 @@
 //! Bringing a database of an earlier format to the present one.
 //!
 //! Format 3 turned webhooks into [records](crate::records), and each keeps its queue. Format 4 only adds the tables of
-//! transfers, since the founding asset's keys and postings are as they were.
+//! transfers, since the founding asset's keys and postings are as they were. Format 5 adds those of the [earlier keys](crate::earlier),
+//! which a database that began from an export then reads.
 
 use anyhow::Result;
 
@@ -27,16 +28,19 @@ impl Database {
     /// It is one transaction, which takes as long as there are webhooks.
     pub async fn upgrade(&self) -> Result<()> {
         let mut look = self.pool.begin(Access::Read).await?;
-        let is_current = look.has_table("bodies").await?;
+        let is_current = look.has_table("earlier").await?;
         look.commit().await?;
         if is_current {
             return Ok(());
         }
         let (mut transaction, state) = self.begin(Access::Exclusive).await?;
-        if transaction.has_table("bodies").await? {
+        if transaction.has_table("earlier").await? {
             return transaction.commit().await;
         }
-        transaction.script(include_str!("transfers.sql")).await?;
+        if !transaction.has_table("bodies").await? {
+            transaction.script(include_str!("transfers.sql")).await?;
+        }
+        transaction.script(include_str!("earlier.sql")).await?;
         transaction.run("UPDATE state SET format = $1", row![FORMAT]).await?;
         if transaction.has_table("hook_log").await? {
             return transaction.commit().await;

@@ -96,6 +96,9 @@ pub async fn run(
         for ((database, partition), _) in partitions.zip(0..).filter(|(_, turn)| is_mine(*turn)) {
             tasks.spawn(settle(index.clone(), database, partition));
         }
+        if is_mine(0) {
+            tasks.spawn(transfers::earlier::run(index.clone()));
+        }
         for database in 0..index.databases.len() {
             tasks.spawn(webhooks::run(index.clone(), database));
             tasks.spawn(webhooks::watch(index.clone(), database));

@@ -165,9 +165,7 @@ class Index:
         try:
             offer = self._next_step(order, time.monotonic() + self._deadline_s)["bodies"][0]
         except Refused as refusal:
-            error = {"insufficient_funds": InsufficientFunds, "before_start": RequestError}.get(
-                refusal.code, ValueError
-            )
+            error = InsufficientFunds if refusal.code == "insufficient_funds" else ValueError
             raise error(refusal.message) from refusal
         if not offer["count"]:
             raise InsufficientFunds("that takes too many coins, which `Transfers.refund` would merge")

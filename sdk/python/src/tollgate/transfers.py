@@ -90,7 +90,7 @@ class _Call:
 
 
 class Transfers:
-    """Any number of threads and servers may repeat a call with its key, for 30 days, and it pays once.
+    """Any number of threads and servers may repeat a call with its key, and it pays once.
 
     A call returns once the payment is final. After `Refused`, the first `payees_paid` payees have their money, and
     nobody else. After any other error, or a crash, repeat the call with the same key. It raises `InDoubt` after

@@ -101,7 +101,7 @@ async fn start(mut local: LocalCluster, issuer: &SecretKey, alice: &SecretKey) -
 }
 
 /// Until each store has every payment so far.
-async fn wait_until_archived(stores: &[PathBuf]) {
+pub async fn wait_until_archived(stores: &[PathBuf]) {
     let now = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
     for store in stores {
         let source = Source::open(vec![Store::directory(store).unwrap()], None).await.unwrap();

@@ -4,6 +4,7 @@ mod access;
 mod assets;
 mod backups;
 mod copies;
+pub mod earlier_keys;
 mod hook_faults;
 mod listener;
 mod moments;

@@ -100,8 +100,6 @@ async fn an_index_starts_from_an_export_and_knows_nothing_before_it() {
         assert_eq!(refusal(&index.api, owner, "balance?at=2020-01-01").await, "400 before_start at");
         assert_eq!(refusal(&index.api, owner, "payments?from=2020-01-01").await, "400 before_start from");
     }
-    let keyed = transfers::transfer(&shop, "perhaps paid before the export", &[(alice, 1)]);
-    assert_eq!(transfers::result_of(&index.api, &keyed).await["error"]["code"], "before_start");
     let (sdk, ledger) = (Index::new(Endpoint::new(&index.api.url).unwrap()), cluster.via(0).ledger().await);
     let request = PaymentRequest::new(ledger.unwrap().id, Address(alice), None, "order").unwrap();
     let found = sdk.unwrap().with_deadline(PATIENCE).wait_for_invoice(&request, Duration::ZERO).await;

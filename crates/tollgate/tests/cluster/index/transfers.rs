@@ -52,7 +52,7 @@ pub async fn finish(cluster: &TestCluster, api: &IndexApi, owner: &SecretKey, tr
 }
 
 /// `paid`, or the code of the refusal and its field.
-fn outcome(result: &Value) -> String {
+pub fn outcome(result: &Value) -> String {
     let words = [&result["error"]["code"], &result["error"]["field"]].map(Value::as_str);
     if result["state"] == "paid" {
         "paid".into()

@@ -87,7 +87,7 @@ pub struct Index {
 
 /// The reference that marks a refund of this payment. A whole ID would not fit.
 pub fn refund_reference(payment: PaymentId) -> String {
-    format!("refund:{}", hex::encode(&payment.0[..28]))
+    format!("{}{}", tollgate_payment::REFUND_PREFIX, hex::encode(&payment.0[..28]))
 }
 
 impl Index {

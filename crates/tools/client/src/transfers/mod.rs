@@ -58,7 +58,7 @@ pub(crate) enum Step {
     Sign(Vec<Body>),
 }
 
-/// Any number of tasks and servers may repeat a call with its key, for 30 days, and it pays once. A call returns once the
+/// Any number of tasks and servers may repeat a call with its key, and it pays once. A call returns once the
 /// payment is final. Clones share their connections, and calls made at the same time travel in one batch.
 #[derive(Debug, Clone)]
 pub struct Transfers {

@@ -196,6 +196,13 @@ impl Transaction<'_> {
         if rows.is_empty() { Ok(()) } else { either!(self, it => it.insert(table, rows)) }
     }
 
+    /// Adds those of the rows whose keys are new.
+    pub async fn insert_missing(&mut self, table: &str, rows: &[Row]) -> Result<()> {
+        // SQLite needs the `WHERE`, or it takes the `ON` for a join's.
+        let sql = format!("INSERT INTO {table} SELECT * FROM {{given}} WHERE true ON CONFLICT DO NOTHING");
+        self.run_on(&sql, rows).await.map(drop)
+    }
+
     /// Deletes rows by their column `key`, and returns the keys that were absent.
     pub async fn delete(&mut self, table: &str, keys: &[Row]) -> Result<Vec<Row>> {
         if keys.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.delete(table, keys)) }

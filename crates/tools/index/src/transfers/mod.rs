@@ -8,6 +8,7 @@
 //! which decides requests in batches, by one [`round`] for each. `journal/decisions/transfers.md` has the argument.
 
 mod book;
+pub(crate) mod earlier;
 mod fence;
 mod lane;
 mod pace;
@@ -52,7 +53,6 @@ pub(crate) struct Order {
 pub(crate) struct Refund {
     /// What the sale paid the owner.
     pub sale: u64,
-    pub sale_us: u64,
     /// The payee gets all that is left, whatever its amount says.
     pub is_rest: bool,
 }
@@ -74,8 +74,6 @@ pub(crate) enum Verdict {
     KeyReused,
     /// The order has no payees, and its key has neither a payment nor a live body.
     Unused,
-    /// The index began from an export, and so cannot know.
-    BeforeStart,
     ExceedsSale {
         left: u64,
     },

@@ -11,7 +11,6 @@ use super::pool::{self, MOST_COINS, Pool};
 use super::{Order, Refund, Verdict};
 
 const COINS_IN_USE: &str = "the owner's coins are in use by its other transfers";
-const KEYS_LAST_US: u64 = 30 * 86_400 * 1_000_000;
 /// Most owners have few coins. For each transfer, two more are read.
 const FIRST_COINS: u32 = 8;
 const COINS_AT_ONCE: u32 = MOST_COINS as u32 / 8;
@@ -39,7 +38,7 @@ pub(super) async fn decide(
     let (paid, open) = (snapshot.paid(&keys).await?, open_bodies(book, &keys));
     let (mut verdicts, mut wants) = (Vec::new(), BTreeMap::<Account, Vec<Want>>::new());
     let (mut wanted_keys, reached) = (HashSet::new(), (snapshot.state.epoch, snapshot.complete_until_us));
-    let start_us = snapshot.state.start_us;
+    let has_every_key = snapshot.has_every_key().await?;
     for (position, (order, key)) in orders.iter().zip(&keys).enumerate() {
         let if_alike = |terms, sent, verdict| {
             let alike = Terms::new(order.nonce, &order.reference, order.payees_of(sent)) == terms;
@@ -53,10 +52,8 @@ pub(super) async fn decide(
             let verdict =
                 if fate == Fate::Accepted { Verdict::Paid(body.id()) } else { Verdict::Repeat(body.clone()) };
             if_alike(Terms::of(body), sent(body), verdict)
-        } else if start_us > 0
-            && order.refund.map_or(reached.1 < start_us + KEYS_LAST_US, |it| it.sale_us <= start_us)
-        {
-            Verdict::BeforeStart
+        } else if !has_every_key {
+            Verdict::Wait("the index began from an export, and is reading the keys from before that")
         } else if let Err(why) = expiry {
             Verdict::Wait(why)
         } else if order.later.0 > 0 && order.needed.1 == 0 {
@@ -124,7 +121,7 @@ async fn amount_of(
 ) -> Result<Result<Amount, Verdict>> {
     let asked =
         Amount::new(order.payees.iter().map(|it| it.amount.get()).sum()).context("an order has no payee")?;
-    let Some(Refund { sale, is_rest, .. }) = order.refund else { return Ok(Ok(asked)) };
+    let Some(Refund { sale, is_rest }) = order.refund else { return Ok(Ok(asked)) };
     let mut left = sale.saturating_sub(snapshot.sent_with(order.account, &order.reference).await?);
     let rivals = earlier.iter().filter(|it| it.order.reference == order.reference);
     let mut in_doubt = rivals.fold(0u64, |sum, it| sum.saturating_add(it.amount.get()));

@@ -219,10 +219,6 @@ impl Call {
                 conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
                     .at_field("refund.payment")
             }
-            Verdict::BeforeStart => conflict(
-                "before_start",
-                "this index began from an export, and lacks that payment's refunds or the keys of the last 30 days",
-            ),
             _ => conflict("key_reused", "this key has paid, or is paying, on other terms").at_field("key"),
         }
     }
@@ -263,11 +259,7 @@ impl Call {
                 .at_field("refund.address")
         })?;
         self.payees = vec![Output::new(payee, refund.amount.unwrap_or(sale)).of(asset)];
-        self.sale = Some(transfers::Refund {
-            sale: sale.get(),
-            sale_us: timestamp_us,
-            is_rest: refund.amount.is_none(),
-        });
+        self.sale = Some(transfers::Refund { sale: sale.get(), is_rest: refund.amount.is_none() });
         Ok(())
     }
 }

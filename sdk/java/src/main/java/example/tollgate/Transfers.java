@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves money between owners. Any number of threads and servers may repeat a call with its key, for
- * 30 days, and it pays once. A key is text of up to 255 bytes, and belongs to the payer. The token
- * needs the scopes {@code pay} and {@code feed}.
+ * Moves money between owners. Any number of threads and servers may repeat a call with its key, and
+ * it pays once. A key is text of up to 255 bytes, and belongs to the payer. The token needs the
+ * scopes {@code pay} and {@code feed}.
  *
  * <p>A call returns once the payment is final. A {@link RefusedException} says who was paid, if
  * anybody. After any other exception, or a crash, repeat the call with the same key. It throws

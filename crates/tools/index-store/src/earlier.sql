@@ -1,0 +1,6 @@
+-- One row: how far the feed has been read for the keys and refunds from before the export. `place` is null at first.
+CREATE TABLE earlier (place {bytes}, complete bigint NOT NULL);
+INSERT INTO earlier VALUES (NULL, 0);
+
+-- What those refunds sent. `key` is the label that their entries would have.
+CREATE TABLE earlier_refunds (key {bytes} NOT NULL PRIMARY KEY, sent {bytes} NOT NULL) {clustered};
