@@ -45,9 +45,11 @@ Suppose that two bodies of one key are both accepted, and that the first expires
 
 **One judge.** Only the snapshot frees a key. A node's `accepted` is used to spend change early and to answer `paid`. Its `not_found` after 3 s lends the body's coins to others, which is safe since the ledger picks one. A rejection is not used at all, which costs about a second.
 
+**Refusals** that call a key unpaid [take a place too](../fixed-bugs/refusal-beside-a-live-body.md).
+
 **The limit on reservations.** A shard keeps 1,024 for one token, and ours last up to 40 s. So all lanes together log 17 batches a second for each shard, after a burst of one second. A lane that is held back makes larger batches.
 
-**Payouts.** Each part has its own key. If a resumed payout had another order, an unpaid part could name payees whom a paid part had covered. So the nonce of every part is a hash of the whole list, the terms include it, and the first part is paid before the others are made.
+**Payouts.** Each part has its own key. If a resumed payout had another order, an unpaid part could name payees whom a paid part had covered. So the nonce of every part is a hash of the whole list, the terms include it, and the first part is paid before the others are made. It is [judged as a whole](payouts-as-a-whole.md).
 
 **Assets.** An account is an owner and an asset. The founding asset's keys and postings kept their bytes, so the migration only adds two tables. Other assets have webhooks of their own types, since a receiver that knows no assets would take yen for dollars.
 

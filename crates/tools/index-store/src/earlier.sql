@@ -4,3 +4,6 @@ INSERT INTO earlier VALUES (NULL, 0);
 
 -- What those refunds sent. `key` is the label that their entries would have.
 CREATE TABLE earlier_refunds (key {bytes} NOT NULL PRIMARY KEY, sent {bytes} NOT NULL) {clustered};
+
+-- The owners that may have paid a payout of several parts. No rewind takes one out.
+CREATE TABLE payout_owners (key {bytes} NOT NULL PRIMARY KEY) {clustered};

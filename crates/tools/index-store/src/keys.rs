@@ -1,6 +1,6 @@
 //! The keys of transfers that have paid. They come from the feed like the entries, and last for good.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +9,10 @@ use tollgate_payment::{Output, Payment, PaymentId, PublicKey, TransferKey};
 
 use crate::sql::{Row, Transaction, Value, row};
 use crate::{Position, Posting, Snapshot};
+
+/// The nonce of a refund of all that is left, which thus has other terms than one of any amount. Other single payments have
+/// zero, and the parts of a payout have a larger one.
+pub const NONCE_OF_THE_REST: u64 = 1;
 
 /// A hash of what a transfer is for, and not of the coins that pay it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,12 +65,21 @@ fn rows_of(postings: &[Posting]) -> Vec<Row> {
 }
 
 pub(crate) async fn add(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
+    note_payouts(transaction, postings).await?;
     transaction.insert("paid_keys", &rows_of(postings)).await
 }
 
 /// The table may have some of them.
 pub(crate) async fn add_again(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
+    note_payouts(transaction, postings).await?;
     transaction.insert_missing("paid_keys", &rows_of(postings)).await
+}
+
+async fn note_payouts(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
+    // In order, so that two writers never wait for each other.
+    let owners =
+        BTreeSet::from_iter(postings.iter().filter(|it| it.is_part()).map(|it| row![&it.owner.0[..]]));
+    transaction.insert_missing("payout_owners", &Vec::from_iter(owners)).await
 }
 
 pub(crate) async fn remove(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
@@ -75,6 +88,13 @@ pub(crate) async fn remove(transaction: &mut Transaction<'_>, postings: &[Postin
 }
 
 impl Snapshot<'_> {
+    /// Those of the owners that may have paid a part of a payout.
+    pub async fn payout_owners(&mut self, owners: &HashSet<PublicKey>) -> Result<HashSet<PublicKey>> {
+        let owners = Vec::from_iter(owners.iter().map(|it| row![&it.0[..]]));
+        let sql = "SELECT c1 FROM {given} WHERE EXISTS (SELECT 1 FROM payout_owners WHERE key = c1)";
+        self.transaction.run_on(sql, &owners).await?.iter().map(|row| row[0].decode()).collect()
+    }
+
     /// The first payment of each key that has one. The owners must be of this snapshot's partition.
     pub async fn paid(
         &mut self,

@@ -39,7 +39,7 @@ pub use earlier::Lack;
 pub use hook_log::{LogCursor, LogPage, Reach};
 pub use hooks::{Hook, HookId, Overtaken};
 pub use inbox::{Appended, complete_time, reader_range};
-pub use keys::{Paid, Terms};
+pub use keys::{NONCE_OF_THE_REST, Paid, Terms};
 pub use posting::{Entry, Position, Posting, Totals};
 pub use queues::Event;
 pub use records::{Record, Start};

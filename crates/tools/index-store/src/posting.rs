@@ -9,11 +9,12 @@ use tollgate_payment::{
     Amount, Asset, CoinId, Input, Payment, PaymentId, PaymentKind, PublicKey, REFUND_PREFIX,
 };
 
-use crate::{Account, Terms};
+use crate::{Account, NONCE_OF_THE_REST, Terms};
 
 /// A payout to thousands would otherwise be stored thousands of times.
 const MAX_COUNTERPARTIES: usize = 4;
 const HAS_MORE: u8 = 0x80;
+const IS_PART: u8 = 0x40;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Posting {
@@ -32,6 +33,8 @@ pub struct Posting {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Class {
     kind: u8,
+    /// The payment has a key, and the nonce of a payout of several parts.
+    is_part: bool,
     more: More,
 }
 
@@ -80,6 +83,9 @@ impl Posting {
                 timestamp_us: accepted.timestamp,
                 class: Class {
                     kind: payment.kind() as u8,
+                    is_part: keyed == Some(account)
+                        && payment.key().is_some()
+                        && payment.nonce() > NONCE_OF_THE_REST,
                     more: More {
                         asset: account.asset,
                         is_exchange: false,
@@ -142,6 +148,10 @@ impl Posting {
         self.class.more.key
     }
 
+    pub(crate) fn is_part(&self) -> bool {
+        self.class.is_part
+    }
+
     pub fn position(&self) -> Position {
         Position { timestamp_us: self.timestamp_us, prefix: self.id.prefix() }
     }
@@ -196,9 +206,10 @@ impl Position {
 
 impl BorshSerialize for Class {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let byte = self.kind | if self.is_part { IS_PART } else { 0 };
         match self.more == More::default() {
-            true => self.kind.serialize(writer),
-            false => (self.kind | HAS_MORE, self.more).serialize(writer),
+            true => byte.serialize(writer),
+            false => (byte | HAS_MORE, self.more).serialize(writer),
         }
     }
 }
@@ -207,7 +218,7 @@ impl BorshDeserialize for Class {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let byte = u8::deserialize_reader(reader)?;
         let more = if byte & HAS_MORE == 0 { More::default() } else { More::deserialize_reader(reader)? };
-        Ok(Self { kind: byte & !HAS_MORE, more })
+        Ok(Self { kind: byte & !(HAS_MORE | IS_PART), is_part: byte & IS_PART != 0, more })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Format 3 turned webhooks into [records](crate::records), and each keeps its queue. Format 4 only adds the tables of
 //! transfers, since the founding asset's keys and postings are as they were. Format 5 adds those of the [earlier keys](crate::earlier),
-//! which a database that began from an export then reads.
+//! which a database that began from an export then reads, and the owners of payouts.
 
 use anyhow::Result;
 
@@ -23,6 +23,8 @@ const EARLIER_STARTS: &str = "CREATE INDEX earlier_starts_by_id ON earlier_start
     DELETE FROM queues WHERE id IN (SELECT id FROM earlier_starts);
     UPDATE hooks SET since = (SELECT min(since) FROM earlier_starts WHERE earlier_starts.id = hooks.id)
     WHERE id IN (SELECT id FROM earlier_starts WHERE earlier_starts.since < hooks.since)";
+/// Earlier formats did not mark the parts of payouts. Those that a later restore keeps beyond its cut are read again.
+const PAYOUT_OWNERS: &str = "INSERT INTO payout_owners SELECT DISTINCT substr(key, 1, 32) FROM paid_keys";
 
 impl Database {
     /// It is one transaction, which takes as long as there are webhooks.
@@ -41,6 +43,9 @@ impl Database {
             transaction.script(include_str!("transfers.sql")).await?;
         }
         transaction.script(include_str!("earlier.sql")).await?;
+        if state.epoch > 0 {
+            transaction.script(PAYOUT_OWNERS).await?;
+        }
         transaction.run("UPDATE state SET format = $1", row![FORMAT]).await?;
         if transaction.has_table("hook_log").await? {
             return transaction.commit().await;

@@ -11,8 +11,8 @@ use super::transfers::{finish, outcome, transfer};
 use super::*;
 
 /// What 1.2.0 made of an export, if no key has paid since.
-const AS_FORMAT_4: &str = "DROP TABLE earlier; DROP TABLE earlier_refunds; DELETE FROM paid_keys;
-    UPDATE state SET format = 4";
+const AS_FORMAT_4: &str = "DROP TABLE earlier; DROP TABLE earlier_refunds; DROP TABLE payout_owners;
+    DELETE FROM paid_keys; UPDATE state SET format = 4";
 
 /// An index whose empty databases begin from an export that has every payment so far.
 pub async fn from_export(cluster: &TestCluster, stores: &[PathBuf], databases: &[String]) -> IndexProcess {

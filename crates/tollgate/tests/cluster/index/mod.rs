@@ -10,6 +10,7 @@ mod listener;
 mod moments;
 mod money;
 mod outages;
+mod payouts;
 mod probes;
 mod running;
 mod signed_tokens;

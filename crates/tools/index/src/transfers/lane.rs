@@ -12,12 +12,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, sleep_until};
 use tollgate_client::Client;
 use tollgate_index_store::{Place, Snapshot};
-use tollgate_payment::{Expiry, Payment};
+use tollgate_payment::{Expiry, Payment, PaymentId};
 
 use super::book::Book;
 use super::fence::{self, Last, Share, Step, first_live};
 use super::pace::Pace;
-use super::{Order, Verdict, round};
+use super::{Obstacle, Order, Part, Verdict, round};
 use crate::{Index, RETRY_AFTER, name, now_us, opening};
 
 /// A batch takes requests until it has so many payees.
@@ -33,7 +33,7 @@ pub(super) struct Request {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Batch {
     read_until_us: u64,
-    /// With none, it closes its expiry.
+    /// With none, it closes its expiry. One that only backs a refusal has an empty one instead.
     bodies: Vec<Vec<u8>>,
 }
 
@@ -117,7 +117,7 @@ impl Lane {
                 }
                 Step::Close(place) => {
                     snapshot.close().await?;
-                    self.log(place, Vec::new()).await?;
+                    self.log(place, None).await?;
                     continue;
                 }
                 Step::Write(place) => Ok(place),
@@ -126,18 +126,34 @@ impl Lane {
             let book = &mut self.cache.book;
             book.drop_decided(&owners, &mut snapshot).await?;
             book.ask_about(&owners, &self.client);
-            let verdicts =
+            let mut verdicts =
                 round::decide(orders, book, &mut snapshot, place.map(|it| Expiry(it.expiry))).await?;
             snapshot.close().await?;
-            if verdicts.iter().any(|it| matches!(it, Verdict::Wait(_) | Verdict::Repeat(_))) {
+            if verdicts.iter().any(awaits_the_feed) {
                 index.clock.hurry_past(now_us());
             }
             let bodies = Vec::from_iter(verdicts.iter().flat_map(Verdict::new_bodies).cloned());
-            if bodies.is_empty() || self.log(place.expect("it has made bodies"), bodies).await? {
+            // Only a place that the ledger confirms shows that the log lacks no body.
+            let refuses = verdicts.iter().any(Verdict::denies_a_body);
+            if bodies.is_empty() && !refuses {
+                return Ok(verdicts);
+            }
+            let place = place.expect("all else waits without one");
+            if self.log(place, Some(bodies)).await? {
+                if refuses && !self.is_live(place).await? {
+                    let refusals = verdicts.iter_mut().filter(|it| it.denies_a_body());
+                    refusals.for_each(|it| *it = Verdict::wait("the index is too far behind the ledger"));
+                }
                 return Ok(verdicts);
             }
         }
-        Ok(vec![Verdict::Wait("other processes of the index are busy with these owners"); orders.len()])
+        Ok(vec![Verdict::wait("other processes of the index are busy with these owners"); orders.len()])
+    }
+
+    /// Nobody closes a place that has expired, so to have got one says nothing of bodies that expire later.
+    async fn is_live(&self, place: Place) -> Result<bool> {
+        let any_shard = self.client.watermark(PaymentId(rand::random())).await?;
+        Ok(first_live(any_shard.timestamp_us) <= place.expiry)
     }
 
     /// Reads the batches that others have logged, or all of them if the database has gone back.
@@ -170,20 +186,24 @@ impl Lane {
         self.cache.book.drop_before(first_live(settled_us));
         for (place, bytes) in batches {
             let Batch { read_until_us, bodies } = borsh::from_slice(&bytes)?;
+            let is_closing = bodies.is_empty();
             let bodies =
-                bodies.into_iter().map(|it| Payment::from_body(it.into())).collect::<Result<_, _>>()?;
-            self.cache.push(place, hash(&bytes), read_until_us, bodies);
+                bodies.into_iter().filter(|it| !it.is_empty()).map(|it| Payment::from_body(it.into()));
+            let bodies = bodies.collect::<Result<_, _>>()?;
+            self.cache.push(place, hash(&bytes), read_until_us, (!is_closing).then_some(bodies));
         }
         Ok(())
     }
 
-    /// Returns whether the bodies may be given out.
-    async fn log(&mut self, place: Place, bodies: Vec<Payment>) -> Result<bool> {
+    /// `None` closes the expiry. Returns whether the verdicts may be given out.
+    async fn log(&mut self, place: Place, bodies: Option<Vec<Payment>>) -> Result<bool> {
         let read_until_us = self.cache.reached.1;
-        let bytes = borsh::to_vec(&Batch {
-            read_until_us,
-            bodies: bodies.iter().map(|it| it.body().into()).collect(),
-        })?;
+        let encoded = match bodies.as_deref() {
+            None => Vec::new(),
+            Some([]) => vec![Vec::new()],
+            Some(bodies) => bodies.iter().map(|it| it.body().into()).collect(),
+        };
+        let bytes = borsh::to_vec(&Batch { read_until_us, bodies: encoded })?;
         let (hash, before) = (hash(&bytes), self.cache.last.map(|it| (it.place, it.hash)));
         let database = &self.index.databases[self.share.database as usize];
         if !database
@@ -218,23 +238,18 @@ impl Lane {
 
 impl Cache {
     /// A batch is followed only once it is confirmed, or has expired.
-    fn push(&mut self, place: Place, hash: [u8; 32], read_until_us: u64, bodies: Vec<Payment>) {
-        let last = Last { place, is_closing: bodies.is_empty(), read_until_us, hash, is_confirmed: None };
+    fn push(&mut self, place: Place, hash: [u8; 32], read_until_us: u64, bodies: Option<Vec<Payment>>) {
+        let last = Last { place, is_closing: bodies.is_none(), read_until_us, hash, is_confirmed: None };
         if let Some(before) = self.last.replace(last) {
             self.book.add(std::mem::take(&mut self.unconfirmed), before.read_until_us);
         }
-        self.unconfirmed = bodies;
+        self.unconfirmed = bodies.unwrap_or_default();
     }
 }
 
-impl Verdict {
-    fn new_bodies(&self) -> &[Payment] {
-        match self {
-            Self::New(body) => std::slice::from_ref(body),
-            Self::Merge(bodies) => bodies,
-            _ => &[],
-        }
-    }
+fn awaits_the_feed(Verdict { parts, obstacle }: &Verdict) -> bool {
+    let waits = matches!(obstacle, Obstacle::Wait(_));
+    parts.iter().any(|it| matches!(it, Part::Repeat(_)) || (waits && it.is_unpaid()))
 }
 
 fn hash(bytes: &[u8]) -> [u8; 32] {

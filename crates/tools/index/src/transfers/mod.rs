@@ -11,6 +11,7 @@ mod book;
 pub(crate) mod earlier;
 mod fence;
 mod lane;
+mod order;
 mod pace;
 mod pool;
 mod round;
@@ -21,63 +22,14 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 use tollgate_client::Client;
-use tollgate_index_store::{Account, Layout};
-use tollgate_payment::{Output, Payment, PaymentId, TransferKey};
+use tollgate_index_store::Layout;
 
 use self::lane::{Lane, Request};
+pub(crate) use self::order::{MOST_PARTS, Obstacle, Order, PART_PAYEES, Part, Refund, Verdict, payees_in};
 use self::pace::Pace;
 use crate::Index;
-use crate::present::Moment;
 
 const QUEUED_REQUESTS: usize = 4_096;
-
-/// One payment that a caller wants: a transfer, a refund, or a part of a payout.
-#[derive(Clone)]
-pub(crate) struct Order {
-    pub account: Account,
-    pub key: TransferKey,
-    pub nonce: u64,
-    pub reference: Vec<u8>,
-    /// They add up to less than 2^63, and none is the owner. An order without any only asks which payment has its key.
-    pub payees: Vec<Output>,
-    pub refund: Option<Refund>,
-    /// How much the later parts of its payout will take, and how many they are.
-    pub later: (u64, usize),
-    /// It gets no new body from a database that has not reached this.
-    pub needed: Moment,
-    /// The ledger's time when its epoch began.
-    pub opened_us: u64,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Refund {
-    /// What the sale paid the owner.
-    pub sale: u64,
-    /// The payee gets all that is left, whatever its amount says.
-    pub is_rest: bool,
-}
-
-#[derive(Debug, Clone)]
-pub(crate) enum Verdict {
-    Paid(PaymentId),
-    New(Payment),
-    /// The key has had this body before, and it may have been accepted.
-    Repeat(Payment),
-    /// The coins are too many for one payment, so these must gather them first.
-    Merge(Vec<Payment>),
-    Wait(&'static str),
-    /// It would begin a payout, by a balance that may lack earlier payments.
-    NeedsPresent,
-    Short {
-        balance: u128,
-    },
-    KeyReused,
-    /// The order has no payees, and its key has neither a payment nor a live body.
-    Unused,
-    ExceedsSale {
-        left: u64,
-    },
-}
 
 /// The lanes of one process.
 pub(crate) struct Lanes {
@@ -107,7 +59,7 @@ impl Lanes {
     pub async fn decide(&self, orders: Vec<Order>) -> Vec<Verdict> {
         let mut verdicts =
             vec![
-                Verdict::Wait("the index cannot use its database, or cannot reach the cluster");
+                Verdict::wait("the index cannot use its database, or cannot reach the cluster");
                 orders.len()
             ];
         let mut shares = std::collections::HashMap::<_, (Vec<usize>, Vec<Order>)>::new();

@@ -1,34 +1,27 @@
-//! One transfer of a request, from its terms to the lanes' orders, and from their verdicts to its result.
-//!
-//! A payout has a part for each 1,000 payees, with a key of its own. Every part's nonce is a hash of the whole list, and the
-//! first part is paid before any other is made. So a key cannot go on with another list.
+//! One transfer of a request, from its terms to a lane's order, and from the verdict to its result.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::future::join_all;
-use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 use tollgate_api::{ApiError, Denied};
 use tollgate_client::FoundPayment;
 use tollgate_client::index::refund_reference;
-use tollgate_index_store::{Account, Terms};
-use tollgate_payment::{
-    Amount, MAX_REFERENCE_BYTES, Output, Payment, PaymentId, PublicKey, RANDOM_NONCES, TransferKey,
-};
+use tollgate_index_store::{Account, NONCE_OF_THE_REST, Terms};
+use tollgate_payment::{Amount, MAX_REFERENCE_BYTES, Output, Payment, PublicKey, RANDOM_NONCES};
 use tollgate_proto::v1::Access;
 
 use super::{Body, Outcome, Refund, Transfer};
 use crate::api::Api;
 use crate::api::caller::{covered_until_us, end_us};
-use crate::transfers::{self, Order, Verdict};
+use crate::transfers::{self, Obstacle, Order, PART_PAYEES, Part, Verdict, payees_in};
 
 const MAX_KEY_BYTES: usize = 255;
-const PART_PAYEES: usize = 1_000;
-const PARTS_AT_ONCE: usize = 16;
-/// A refund of all that is left has other terms than one of any amount.
-const NONCE_OF_THE_REST: u64 = 1;
 const RETRY_AFTER_MS: u32 = 20;
+/// For a payout that waits for money.
+const SLOW_RETRY_AFTER_MS: u32 = 1_000;
 const NO_CLUSTER: &str = "the index cannot ask the cluster";
 /// Without a status, the caller submits the body again, and so learns it.
 const STATUS_WITHIN: Duration = Duration::from_secs(1);
@@ -37,7 +30,8 @@ pub(super) struct Call {
     account: Account,
     key: String,
     /// A refund has none until its sale has been read.
-    payees: Vec<Output>,
+    payees: Arc<[Output]>,
+    terms: Arc<[OnceLock<Terms>]>,
     reference: Vec<u8>,
     nonce: u64,
     refund: Option<Refund>,
@@ -46,8 +40,6 @@ pub(super) struct Call {
     lacks_sale: bool,
     /// A time of the ledger from after the call began.
     after_us: Option<u64>,
-    /// Of the first parts.
-    paid: Vec<PaymentId>,
     /// Without one, it waits for `reason`.
     outcome: Option<Outcome>,
     reason: &'static str,
@@ -57,7 +49,8 @@ impl Call {
     pub fn new(transfer: Transfer) -> Self {
         let checked = transfer.checked_reference();
         let Transfer { from, key, asset, to, refund, after, .. } = transfer;
-        let payees = Vec::from_iter(to.iter().map(|it| Output::new(it.address.0, it.amount).of(asset)));
+        let payees =
+            Arc::<[_]>::from_iter(to.iter().map(|it| Output::new(it.address.0, it.amount).of(asset)));
         let mut call = Self {
             account: Account { owner: from.0, asset },
             key,
@@ -66,13 +59,13 @@ impl Call {
                 _ if payees.len() > PART_PAYEES => nonce_of(&payees),
                 _ => 0,
             },
+            terms: payees.chunks(PART_PAYEES).map(|_| OnceLock::new()).collect(),
             payees,
             reference: Vec::new(),
             refund,
             sale: None,
             lacks_sale: false,
             after_us: after.map(|it| it.0).filter(|it| *it > 0),
-            paid: Vec::new(),
             outcome: None,
             reason: "",
         };
@@ -93,19 +86,21 @@ impl Call {
 
     pub fn into_outcome(self) -> Outcome {
         let after = self.after_us.map(Into::into);
-        self.outcome.unwrap_or(Outcome::Wait { reason: self.reason, retry_after_ms: RETRY_AFTER_MS, after })
+        self.outcome.unwrap_or(Outcome::Wait {
+            reason: self.reason.into(),
+            retry_after_ms: RETRY_AFTER_MS,
+            after,
+        })
     }
 
-    /// Those of its next parts, or none if it is refused or must wait. `access` is `None` for another owner's token.
-    pub async fn orders(&mut self, api: &Api, access: Option<Access>) -> Vec<Order> {
+    /// `None` if it is refused or must wait. `access` is `None` for another owner's token.
+    pub async fn order(&mut self, api: &Api, access: Option<Access>) -> Option<Order> {
         let Some(access) = access else {
             self.refuse(Denied::OtherOwner.into());
-            return Vec::new();
+            return None;
         };
         self.reason = NO_CLUSTER;
-        let Some(opened_us) = access.opened_us.or((access.epoch == 0).then_some(0)) else {
-            return Vec::new();
-        };
+        let opened_us = access.opened_us.or((access.epoch == 0).then_some(0))?;
         let mut needed_us = 0;
         if let Some(refund) = self.refund {
             if let Err(error) = self.read_sale(api, refund, &access).await {
@@ -114,79 +109,94 @@ impl Call {
             // Refunds that were made without the index count too, and a restore may have lost some that can be sent again.
             needed_us = self.sale.map_or(0, |_| end_us(access.last_lost_expiry));
             if (self.sale.is_none() && !self.lacks_sale) || !self.learn_present(api).await {
-                return Vec::new();
+                return None;
             }
         }
-        let parts = self.payees.chunks(PART_PAYEES).enumerate().skip(self.paid.len());
-        let order = |(part, payees): (usize, &[Output])| {
-            let later = if part == 0 { &self.payees[payees.len()..] } else { &[] };
-            Order {
-                account: self.account,
-                key: ledger_key(&self.key, part * PART_PAYEES),
-                nonce: self.nonce,
-                reference: self.reference.clone(),
-                payees: payees.into(),
-                refund: self.sale,
-                later: (
-                    later.iter().map(|it| it.amount.get()).sum(),
-                    later.len().div_ceil(PART_PAYEES).min(PARTS_AT_ONCE),
-                ),
-                needed: (access.epoch, needed_us.max(self.after_us.unwrap_or(0))),
-                opened_us,
-            }
-        };
-        if self.lacks_sale {
-            return vec![order((0, &[]))];
-        }
-        parts.take(if self.paid.is_empty() { 1 } else { PARTS_AT_ONCE }).map(order).collect()
+        Some(Order {
+            account: self.account,
+            key: self.key.clone(),
+            nonce: self.nonce,
+            reference: self.reference.clone(),
+            payees: self.payees.clone(),
+            terms: self.terms.clone(),
+            refund: self.sale,
+            needed: (access.epoch, needed_us.max(self.after_us.unwrap_or(0))),
+            opened_us,
+        })
     }
 
-    /// Takes the verdicts on its orders. Returns whether it has further orders at once.
-    pub async fn take(&mut self, api: &Api, verdicts: Vec<Verdict>) -> bool {
-        if let (true, Some(refund), [verdict]) = (self.lacks_sale, self.refund, &verdicts[..]) {
-            self.answer_by_key(api, refund, verdict).await;
+    /// Takes the verdict on its order. Returns whether it has another order at once.
+    pub async fn take(&mut self, api: &Api, verdict: Verdict) -> bool {
+        if let (true, Some(refund)) = (self.lacks_sale, self.refund) {
+            self.answer_by_key(api, refund, &verdict).await;
             return false;
         }
-        let (first_part, mut bodies, mut refusal) = (self.paid.len(), Vec::new(), None);
-        let (mut payees_paid, mut needs_present) = (self.payees.len().min(first_part * PART_PAYEES), false);
-        let count = verdicts.len();
-        for (verdict, part) in
-            join_all(verdicts.into_iter().map(|it| with_status(api, it))).await.into_iter().zip(first_part..)
-        {
-            let first = part * PART_PAYEES;
-            let count = PART_PAYEES.min(self.payees.len() - first);
-            let show = |body: &Payment, count| Body { body: hex::encode(body.body()), first, count };
-            match verdict {
-                Verdict::Paid(id) => {
-                    self.paid.extend((self.paid.len() == part).then_some(id));
-                    payees_paid += count;
-                }
-                Verdict::New(body) | Verdict::Repeat(body) => bodies.push(show(&body, count)),
-                Verdict::Merge(merges) => bodies.extend(merges.iter().map(|it| show(it, 0))),
-                Verdict::Wait(reason) => self.reason = reason,
-                Verdict::NeedsPresent => needs_present = true,
-                Verdict::Short { .. } if self.after_us.is_none() => needs_present = true,
-                refused => refusal = refusal.or(Some(self.error_of(&refused))),
+        let parts = join_all(verdict.parts.into_iter().map(|it| with_status(api, it))).await;
+        let verdict = Verdict { parts, ..verdict };
+        let Some(first_unpaid) = verdict.parts.iter().position(|it| it.id().is_none()) else {
+            self.outcome =
+                Some(Outcome::Paid { payments: verdict.parts.iter().filter_map(Part::id).collect() });
+            return false;
+        };
+        let bodies = self.bodies_in(&verdict);
+        self.outcome = match &verdict.obstacle {
+            _ if !bodies.is_empty() => Some(Outcome::Sign { bodies }),
+            Obstacle::Wait(reason) => {
+                self.reason = reason;
+                None
             }
-        }
-        if count == 0 {
-            return false;
-        } else if !bodies.is_empty() {
-            self.outcome = Some(Outcome::Sign { bodies });
-        } else if let Some(error) = refusal {
-            self.outcome = Some(Outcome::Refused { error, payees_paid });
-        } else if payees_paid == self.payees.len() {
-            self.outcome = Some(Outcome::Paid { payments: std::mem::take(&mut self.paid) });
-        } else {
-            return self.paid.len() == first_part + count || (needs_present && self.learn_present(api).await);
-        }
+            Obstacle::NeedsPresent => return self.learn_present(api).await,
+            Obstacle::Short { balance } if verdict.end_of_gaps().is_some() => {
+                Some(self.wait_for_money(*balance, &verdict.parts))
+            }
+            refusal => {
+                let payees_paid = payees_in(first_unpaid, self.payees.len()).start;
+                Some(Outcome::Refused { error: self.error_of(refusal), payees_paid })
+            }
+        };
         false
+    }
+
+    /// None follows a part that has no body, since that might then be left as a gap.
+    fn bodies_in(&self, Verdict { parts, obstacle }: &Verdict) -> Vec<Body> {
+        let mut bodies = Vec::new();
+        for (number, part) in parts.iter().enumerate() {
+            let payees = payees_in(number, self.payees.len());
+            let show =
+                |body: &Payment, count| Body { body: hex::encode(body.body()), first: payees.start, count };
+            match (part, obstacle) {
+                (Part::Paid(_), _) => continue,
+                (Part::New(body) | Part::Repeat(body), _) => {
+                    bodies.push(show(body, payees.len()));
+                    continue;
+                }
+                (Part::Unpaid, Obstacle::Merge(merges)) => bodies.extend(merges.iter().map(|it| show(it, 0))),
+                (Part::Unpaid, _) => {}
+            }
+            break;
+        }
+        bodies
+    }
+
+    /// A refusal can only say that the first payees are paid, so a payout with a gap gets none.
+    fn wait_for_money(&self, balance: u128, parts: &[Part]) -> Outcome {
+        let (mut paid, mut first) = (Vec::new(), 0);
+        for run in parts.chunk_by(|a, b| a.is_unpaid() == b.is_unpaid()) {
+            let end = self.payees.len().min(first + run.len() * PART_PAYEES);
+            paid.extend((!run[0].is_unpaid()).then(|| format!("{} to {end}", first + 1)));
+            first = end;
+        }
+        let (balance, paid) = (self.account.asset.show(balance), paid.join(", "));
+        let reason = format!(
+            "the balance is only {balance}, and the payout has paid exactly its payees {paid}, counting from 1, so fund it"
+        );
+        Outcome::Wait { reason, retry_after_ms: SLOW_RETRY_AFTER_MS, after: self.after_us.map(Into::into) }
     }
 
     /// Without the sale, only the key's own payment can say whom the refund paid, and how much.
     async fn answer_by_key(&mut self, api: &Api, refund: Refund, verdict: &Verdict) {
-        match verdict {
-            Verdict::Paid(id) => {
+        match (&verdict.parts[0], &verdict.obstacle) {
+            (Part::Paid(id), _) => {
                 let Ok(FoundPayment::Accepted { signed, .. }) = api.client.payment(*id).await else { return };
                 let Account { owner, asset } = self.account;
                 let wanted = signed.payment().outputs().find(|it| it.owner != owner).map(|paid| {
@@ -196,26 +206,26 @@ impl Call {
                 if Terms::new(self.nonce, &self.reference, wanted) == Terms::of(signed.payment()) {
                     self.outcome = Some(Outcome::Paid { payments: vec![*id] });
                 } else {
-                    self.refuse(self.error_of(&Verdict::KeyReused));
+                    self.refuse(self.error_of(&Obstacle::KeyReused));
                 }
             }
-            Verdict::Repeat(_) => self.reason = "this key has a body that may yet be accepted",
-            Verdict::Wait(reason) => self.reason = reason,
-            refused => self.refuse(self.error_of(refused)),
+            (Part::Repeat(_), _) => self.reason = "this key has a body that may yet be accepted",
+            (_, Obstacle::Wait(reason)) => self.reason = reason,
+            (_, refused) => self.refuse(self.error_of(refused)),
         }
     }
 
-    fn error_of(&self, verdict: &Verdict) -> ApiError {
+    fn error_of(&self, obstacle: &Obstacle) -> ApiError {
         let asset = self.account.asset;
-        match verdict {
-            Verdict::Short { balance } => {
+        match obstacle {
+            Obstacle::Short { balance } => {
                 conflict("insufficient_funds", format!("the balance is only {}", asset.show(balance)))
             }
-            Verdict::ExceedsSale { left } => conflict(
+            Obstacle::ExceedsSale { left } => conflict(
                 "refund_exceeds_sale",
                 format!("{} of that payment is left to refund", asset.show(left)),
             ),
-            Verdict::Unused => {
+            Obstacle::Unused => {
                 conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
                     .at_field("refund.payment")
             }
@@ -247,7 +257,7 @@ impl Call {
             return Ok(());
         };
         let sale = Amount::new(signed.payment().paid_to(owner, asset))
-            .ok_or_else(|| self.error_of(&Verdict::Unused))?;
+            .ok_or_else(|| self.error_of(&Obstacle::Unused))?;
         if timestamp_us <= covered_until_us(access) {
             return Err(conflict(
                 "refund_unknown",
@@ -258,7 +268,7 @@ impl Call {
             conflict("payer_unknown", "that payment has no one plain payer, so give the address")
                 .at_field("refund.address")
         })?;
-        self.payees = vec![Output::new(payee, refund.amount.unwrap_or(sale)).of(asset)];
+        self.payees = [Output::new(payee, refund.amount.unwrap_or(sale)).of(asset)].into();
         self.sale = Some(transfers::Refund { sale: sale.get(), is_rest: refund.amount.is_none() });
         Ok(())
     }
@@ -290,30 +300,18 @@ impl Transfer {
     }
 }
 
-async fn with_status(api: &Api, verdict: Verdict) -> Verdict {
-    match &verdict {
-        Verdict::Repeat(body) => match timeout(STATUS_WITHIN, api.client.is_accepted(body.id())).await {
-            Ok(Ok(true)) => Verdict::Paid(body.id()),
-            _ => verdict,
+async fn with_status(api: &Api, part: Part) -> Part {
+    match &part {
+        Part::Repeat(body) => match timeout(STATUS_WITHIN, api.client.is_accepted(body.id())).await {
+            Ok(Ok(true)) => Part::Paid(body.id()),
+            _ => part,
         },
-        _ => verdict,
+        _ => part,
     }
 }
 
 fn conflict(code: &'static str, message: impl std::fmt::Display) -> ApiError {
     ApiError::new(StatusCode::CONFLICT, code, message)
-}
-
-/// The key in the body that pays from this payee on.
-fn ledger_key(key: &str, first: usize) -> TransferKey {
-    let hash = Sha256::new_with_prefix("tollgate/transfer/v1")
-        .chain_update((first as u32).to_be_bytes())
-        .chain_update(key);
-    hash.finalize()
-        .first_chunk()
-        .copied()
-        .and_then(TransferKey::new)
-        .expect("nobody can find a hash of zeros")
 }
 
 /// It is never zero, which is a single payment's.

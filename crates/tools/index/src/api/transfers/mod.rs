@@ -21,10 +21,11 @@ use self::call::Call;
 use super::caller::Caller;
 use super::replies::Number;
 use super::{Api, Failures, request};
+use crate::transfers::{MOST_PARTS, PART_PAYEES};
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 const MAX_TRANSFERS: usize = 1_000;
-const MAX_PAYEES: usize = 100_000;
+const MAX_PAYEES: usize = MOST_PARTS * PART_PAYEES;
 /// A request is held for so long while all its transfers wait.
 const HOLD_FOR: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -100,12 +101,12 @@ enum Outcome {
     /// Check, sign and submit these. Then ask again, unless one that pays every payee is accepted.
     Sign { bodies: Vec<Body> },
     Wait {
-        reason: &'static str,
+        reason: String,
         retry_after_ms: u32,
         #[serde(skip_serializing_if = "Option::is_none")]
         after: Option<Number>,
     },
-    /// It does not use up the key.
+    /// The first `payees_paid` payees have their money, and no other. It does not use up the key.
     Refused { error: ApiError, payees_paid: usize },
 }
 
@@ -173,14 +174,12 @@ async fn decide(caller: &Caller, calls: &mut [Call]) -> Result<(), ApiError> {
     while !going.is_empty() {
         let accesses = caller.judge_payers(going.iter().map(|it| it.owner()).collect()).await?;
         let orders =
-            join_all(going.iter_mut().zip(accesses).map(|(call, access)| call.orders(&caller.api, access)))
+            join_all(going.iter_mut().zip(accesses).map(|(call, access)| call.order(&caller.api, access)))
                 .await;
-        let counts = Vec::from_iter(orders.iter().map(Vec::len));
-        let mut verdicts = caller.api.lanes.decide(orders.into_iter().flatten().collect()).await.into_iter();
-        let taken = going
-            .iter_mut()
-            .zip(counts)
-            .map(|(call, count)| call.take(&caller.api, verdicts.by_ref().take(count).collect()));
+        let mut has_order = orders.iter().map(Option::is_some);
+        going.retain(|_| has_order.next() == Some(true));
+        let verdicts = caller.api.lanes.decide(orders.into_iter().flatten().collect()).await;
+        let taken = going.iter_mut().zip(verdicts).map(|(call, verdict)| call.take(&caller.api, verdict));
         let mut goes_on = join_all(Vec::from_iter(taken)).await.into_iter();
         going.retain(|_| goes_on.next() == Some(true));
     }
