@@ -234,8 +234,10 @@ def test_two_refunds_that_are_alike_are_two_payments(cluster: Cluster, index: In
 def test_a_wallets_receipt_is_not_refunded(cluster: Cluster, index: Index) -> None:
     shop = SecretKey.generate()
     invoice_key = shop.for_invoice("a")
-    buy(cluster, invoice_key, shop, 30, invoice_key.public)
-    with pytest.raises(ValueError, match="not from others"):
+    coins, reference = cluster.mint(invoice_key, 30), invoice_key.public.encode()
+    receipt = Payment.transfer(coins, [Output(shop.public, 30)], reference)
+    submit(cluster, replace(receipt, nonce=2**40), invoice_key)
+    with pytest.raises(ValueError, match="no such payment from others"):
         index.refund(next(index.history(shop.address)))
 
 

@@ -5,7 +5,9 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::id::as_text;
-use crate::{Address, Amount, Asset, LedgerId, MAX_REFERENCE_BYTES, ParseError, Payment, PublicKey};
+use crate::{
+    Address, Amount, Asset, LedgerId, MAX_REFERENCE_BYTES, ParseError, Payment, PublicKey, RANDOM_NONCES,
+};
 
 const SCHEME: &str = "tollgate";
 /// What a refund's reference begins with.
@@ -81,11 +83,24 @@ impl PaymentRequest {
 
 impl Payment {
     /// What others pay to `payee` in this asset. It is zero if the payee owns an input, since its outputs are then change, or bought.
+    /// It is zero for the payee's own [receipt](Self::is_receipt_of) too.
     pub fn paid_to(&self, payee: PublicKey, asset: Asset) -> u64 {
-        if self.inputs().any(|input| input.owner == payee) {
+        if self.inputs().any(|input| input.owner == payee) || self.is_receipt_of(payee) {
             return 0;
         }
         self.outputs().filter(|it| (it.owner, it.asset) == (payee, asset)).map(|it| it.amount.get()).sum()
+    }
+
+    /// Whether it is the record by which the wallet with this main key has taken an invoice. Its reference is the invoice's
+    /// public key, and it is paid to the main key, by that key or the invoice's. Only its nonce tells the latter from a
+    /// customer's payment whose reference is her own key.
+    pub fn is_receipt_of(&self, main: PublicKey) -> bool {
+        let named = str::from_utf8(self.reference()).ok().and_then(|it| it.parse::<PublicKey>().ok());
+        let is_marked = self.input_count() == 1 && !RANDOM_NONCES.contains(&self.nonce());
+        named
+            .zip(self.inputs().next())
+            .is_some_and(|(named, first)| first.owner == main || (first.owner == named && is_marked))
+            && self.outputs().all(|output| output.owner == main)
     }
 }
 

@@ -157,10 +157,6 @@ class Index:
         Raises `ValueError` if the index refuses, as when the accepted refunds and this one would exceed the payment.
         After a restore, it raises `Unavailable` while a lost refund could return.
         """
-        # The wallet moves a coin from an invoice's key by a payment whose reference is that key.
-        is_moved = [parse_address(payer).encode() for payer in paid.counterparties] == [paid.reference]
-        if paid.change or not paid.received or is_moved:
-            raise ValueError("that payment is not from others to this address")
         order = Order.of_refund(paid.address, paid.id, amount, to, secrets.token_hex(16), paid.asset)
         try:
             offer = self._next_step(order, time.monotonic() + self._deadline_s)["bodies"][0]

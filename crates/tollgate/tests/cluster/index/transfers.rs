@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::json;
 use tollgate_index_rig::Disk;
-use tollgate_payment::{Address, Payment};
+use tollgate_payment::{Address, Payment, RANDOM_NONCES};
 
 use super::*;
 
@@ -160,6 +160,28 @@ async fn refunds_at_once_never_exceed_their_sale() {
         assert_eq!(refund(key.into(), terms).await, expected, "{key}");
     }
     assert_eq!((balance(&index, alice.public()).await, balance(&index, shop.public()).await), (100, 20_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallets_receipt_is_no_sale_but_a_payment_that_names_its_payer_is() {
+    let (cluster, shop) = (small_cluster().await, new_key());
+    let index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]);
+    for (payer, nonce, expected) in [
+        (shop.for_invoice("order 7"), RANDOM_NONCES.end, "no_such_sale refund.payment"),
+        (new_key(), RANDOM_NONCES.end - 1, "paid"),
+    ] {
+        let coin = mint(&cluster, &payer, &[100], b"").await.payment().spend(0);
+        let (draft, reference) =
+            (Draft::transfer(vec![coin], vec![to(&shop, 100)]), payer.public().to_string());
+        let draft = Draft { reference: reference.into(), nonce, ..draft };
+        let payment = draft.expiring(*EXPIRY).seal().unwrap();
+        assert!(submit(&cluster, &payer, &payment).await);
+        let refund =
+            json!({ "from": Address(shop.public()), "key": "back", "refund": { "payment": payment.id() } });
+        assert_eq!(outcome(&finish(&cluster, &index.api, &shop, &refund).await), expected);
+        let named = index.api.get(shop.public(), &format!("payer?payment={}", payment.id())).await.unwrap();
+        assert_eq!(named["payer"], json!((expected == "paid").then(|| Address(payer.public()))));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_payment::{Asset, Input, Payment, PublicKey, RANDOM_NONCES};
+use tollgate_payment::{Asset, Input, Payment, PublicKey};
 
 use super::{Wallet, WalletEvent};
 use crate::index::Entry;
@@ -22,7 +22,7 @@ impl OwnKeys {
     }
 
     pub fn made(&self, payment: &Payment) -> bool {
-        payment.inputs().any(|input| self.all.contains(&input.owner)) || self.is_receipt(payment)
+        payment.inputs().any(|input| self.all.contains(&input.owner)) || payment.is_receipt_of(self.main)
     }
 
     /// The same, as far as an entry shows. That lacks the nonce.
@@ -35,17 +35,6 @@ impl OwnKeys {
     pub fn income(&self, payment: &Payment, asset: Asset) -> u64 {
         let own = payment.outputs().filter(|it| it.asset == asset && self.all.contains(&it.owner));
         if self.made(payment) { 0 } else { own.map(|output| output.amount.get()).sum() }
-    }
-
-    /// A receipt's reference is an invoice's public key. It is paid to the main key, by that key or the invoice's.
-    /// Only its nonce tells the latter from a customer's payment whose reference is her own key.
-    pub fn is_receipt(&self, payment: &Payment) -> bool {
-        let named = str::from_utf8(payment.reference()).ok().and_then(|it| it.parse::<PublicKey>().ok());
-        let is_marked = payment.input_count() == 1 && !RANDOM_NONCES.contains(&payment.nonce());
-        named
-            .zip(payment.inputs().next())
-            .is_some_and(|(named, first)| first.owner == self.main || (first.owner == named && is_marked))
-            && payment.outputs().all(|output| output.owner == self.main)
     }
 }
 

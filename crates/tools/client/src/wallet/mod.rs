@@ -256,7 +256,7 @@ impl Wallet {
         {
             let holdings: Holdings = files::load(&files::record(&self.folder, self.ledger.id, asset))?;
             if !holdings.in_doubt.is_empty()
-                && !self.keys().is_receipt(SignedPayment::decode(holdings.in_doubt.into())?.payment())
+                && !SignedPayment::decode(holdings.in_doubt.into())?.payment().is_receipt_of(self.owner())
             {
                 in_doubt.push(asset);
             }
@@ -436,7 +436,7 @@ impl Wallet {
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
         }
         self.in_doubt = None;
-        if outcome.as_ref().is_err_and(Error::is_maybe_lost) && !self.keys().is_receipt(&payment) {
+        if outcome.as_ref().is_err_and(Error::is_maybe_lost) && !payment.is_receipt_of(self.owner()) {
             self.holdings.note_sent(payment.reference(), payment.id());
         }
         if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
@@ -459,7 +459,7 @@ impl Wallet {
         self.holdings.keep(accepted.coins().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
         self.follow(accepted);
-        if self.keys().is_receipt(accepted) {
+        if accepted.is_receipt_of(self.owner()) {
             self.holdings.note_sent(accepted.reference(), accepted.id());
         } else {
             self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });

@@ -128,7 +128,7 @@ impl Wallet {
                 self.holdings.interrupted_receipts.insert(*id);
             }
         }
-        if let Some(receipt) = self.in_doubt().filter(|it| self.keys().is_receipt(it)).map(|it| it.id()) {
+        if let Some(receipt) = self.in_doubt().filter(|it| it.is_receipt_of(self.owner())).map(|it| it.id()) {
             self.holdings.interrupted_receipts.insert(receipt);
             self.set_aside_doubt();
         }

@@ -225,10 +225,11 @@ impl Call {
                 "refund_exceeds_sale",
                 format!("{} of that payment is left to refund", asset.show(left)),
             ),
-            Obstacle::Unused => {
-                conflict("no_such_sale", "the ledger has no such payment to the owner, in this asset")
-                    .at_field("refund.payment")
-            }
+            Obstacle::Unused => conflict(
+                "no_such_sale",
+                "the ledger has no such payment from others to the owner, in this asset",
+            )
+            .at_field("refund.payment"),
             _ => conflict("key_reused", "this key has paid, or is paying, on other terms").at_field("key"),
         }
     }
