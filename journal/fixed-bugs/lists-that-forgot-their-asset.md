@@ -28,7 +28,7 @@ Of those, 4,711 were wrong on purpose: a misstated asset, alone or racing the tr
 | deabbc1e never miscounts | Its index, follower, exporter, feed, offline audit, restore and proposals refuse. Its wallet says "or more" or "not known". Its quiet audit gives the founding asset's sums, beside the count of all coins. |
 
 `proposal pay` and `redeem`, the wallet, statements, webhooks, the feed and the audits printed each asset apart. The console was only read, and no metric has an amount.
-`statement.csv` and a few of the wallet's refusals do not name their asset. deabbc1e's exporter takes newer manifests for damaged ones before it fails.
+`statement.csv` and a few of the wallet's refusals did not name their asset ([fixed later](unknown-asset-had-a-balance.md)). deabbc1e's exporter takes newer manifests for damaged ones before it fails.
 
 ## The changed tests
 

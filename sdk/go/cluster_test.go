@@ -134,8 +134,12 @@ func TestEachKeyPaysOnceAndRefundsStopAtTheSale(t *testing.T) {
 		refusal(transfers.Refund(c.ctx, till, tollgate.Refund{Sale: sales[0], All: true}, tollgate.Details{Key: "b"})),
 		fmt.Sprint(len(parts), must(index.Balances(c.ctx, shop)), must(index.Of("EUR").Balance(c.ctx, shop))),
 	}
-	if !slices.Equal(got, []string{"key_reused", "<nil>", "refund_exceeds_sale", "<nil>", "2 map[:1191] 0"}) {
+	if !slices.Equal(got, []string{"key_reused", "<nil>", "refund_exceeds_sale", "<nil>", "2 map[:1191]"}) {
 		t.Error(got)
+	}
+	_, err := index.Of("EURO").Balance(c.ctx, shop)
+	if refusal, ok := errors.AsType[*tollgate.APIError](err); !ok || refusal.Code != "unknown_asset" {
+		t.Error(err)
 	}
 }
 

@@ -78,7 +78,7 @@ test("each key pays once, and refunds stop at the sale", PATIENT, async () => {
   await assert.rejects(transfers.refund(shop, sales[0]!, { key: "b", amount: 7n }), { code: "refund_exceeds_sale" });
   await transfers.refund(shop, sales[0]!, { key: "b" });
   assert.deepEqual(await index.balances(shop.address), new Map([["", 1191n]]));
-  assert.equal(await index.balance(shop.address, { asset: "EUR" }), 0n);
+  await assert.rejects(index.balance(shop.address, { asset: "EURO" }), { code: "unknown_asset" });
 });
 
 test("an asset is minted, transferred, fed and redeemed", PATIENT, async (t) => {

@@ -1,10 +1,11 @@
 //! Each answer, transfer and webhook is about one asset.
 
+use futures::future::join_all;
 use serde_json::json;
 use tollgate_index_rig::{Behaviour, Receiver};
 use tollgate_payment::{Address, Asset};
 
-use super::transfers::{finish, transfer};
+use super::transfers::{finish, outcome, transfer};
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -39,6 +40,8 @@ async fn no_asset_counts_as_another() {
     assert_eq!(finish(&cluster, api, &shop_key, &refund).await["error"]["code"], "no_such_sale");
     assert_eq!(finish(&cluster, api, &shop_key, &in_euros(refund)).await["state"], "paid");
 
+    assert_eq!(refusal(api, shop, "balance?asset=USD").await, "400 unknown_asset asset");
+    cluster.register("USD").await;
     let balances =
         json!([{ "balance": "100", "coins": 1 }, { "asset": "EUR", "balance": "105", "coins": 2 }]);
     assert_eq!(api.get(shop, "balances?wait_for=now").await.unwrap()["balances"], balances);
@@ -46,6 +49,8 @@ async fn no_asset_counts_as_another() {
         assert_eq!(api.get(shop, &format!("balance?{asset}")).await.unwrap()["balance"], balance);
         assert_eq!(api.get(shop, &format!("coins?{asset}")).await.unwrap()["total"], balance);
         assert_eq!(assert_statement_adds_up(&index, shop, asset).await.len(), payments);
+        let rows = csv_of(&index, shop, asset).await;
+        assert!(rows.iter().all(|it| it.get(10) == Some(asset.trim_start_matches("asset="))), "{rows:?}");
     }
     let page = api.get(shop, "payments?asset=EUR&order=oldest&limit=1").await.unwrap();
     assert_eq!(
@@ -56,6 +61,23 @@ async fn no_asset_counts_as_another() {
         format!("payments?order=oldest&limit=1&cursor={}", page["next_cursor"].as_str().unwrap());
     assert_eq!(refusal(api, shop, &other_asset).await, "400 bad_request cursor");
     assert_eq!(refusal(api, shop, "balance?asset=eur").await, "400 bad_request asset");
+    let payer = format!("payer?payment={}&", sale.as_str().unwrap());
+    for (asset, expected) in
+        [("", json!(null)), ("EUR", json!(Address(alice.public()))), ("USD", json!(null))]
+    {
+        assert_eq!(api.get(shop, &format!("{payer}asset={asset}")).await.unwrap()["payer"], expected);
+    }
+    let routes =
+        ["balance?", "coins?", "coins?amount=1&", "payments?", "statement?", "statement.csv?", &payer];
+    let asks = routes.map(async |it| (it, refusal(api, shop, &format!("{it}asset=EURO")).await));
+    for (route, refusal) in join_all(asks).await {
+        assert_eq!(refusal, "400 unknown_asset asset", "{route}");
+    }
+    let refund = json!({ "from": Address(shop), "key": "typo", "refund": { "payment": sale } });
+    for mut call in [transfer(&shop_key, "typo", &[(alice.public(), 1)]), refund] {
+        call["asset"] = "EURO".into();
+        assert_eq!(outcome(&finish(&cluster, api, &shop_key, &call).await), "unknown_asset asset");
+    }
 
     let told = async || {
         let all = receiver.accepted().into_iter().map(|(_, it)| {

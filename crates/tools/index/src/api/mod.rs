@@ -1,5 +1,6 @@
 //! The HTTP API. Its OpenAPI description is generated from the handlers, and served beside them.
 
+mod assets;
 mod caller;
 mod cursor;
 mod grants;
@@ -33,6 +34,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, IntoResponses, OpenApi, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+use self::assets::Assets;
 use self::grants::Grants;
 pub(crate) use self::listener::Listener;
 use self::probes::Probes;
@@ -53,6 +55,7 @@ struct Api {
     progress: Vec<Progress>,
     tokens: Arc<Tokens>,
     grants: Grants,
+    assets: Assets,
     lanes: Lanes,
 }
 
@@ -71,7 +74,7 @@ struct Description;
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "it only describes")]
 enum Failures {
-    /// The request is malformed, or asks for a time before the index began. `field` says where.
+    /// The request is malformed, or asks for an unknown asset or a time before the index began. `field` says where.
     #[response(status = 400)]
     BadRequest(ApiError),
     /// The credential is missing, unknown, expired or revoked.
@@ -102,6 +105,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         progress,
         tokens: tokens.clone(),
         grants: Grants::default(),
+        assets: Assets::default(),
     });
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_index))

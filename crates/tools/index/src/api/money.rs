@@ -59,6 +59,7 @@ pub(super) async fn get_balance(mut caller: Caller, Query(query): Query<BalanceQ
     if at_us > Some(now_us() + MAX_TIMEOUT_S * 1_000_000) {
         return Err(ApiError::bad_request("that time has yet to come").at_field("at"));
     }
+    caller.check_asset(query.asset).await?;
     caller.wait(query.wait_for, (0, at_us.unwrap_or(0)), query.timeout_s).await?;
     let standing = caller.database().standing(caller.account(query.asset), at_us.unwrap_or(u64::MAX)).await;
     let Standing { state, complete_until_us, totals } = standing.map_err(database_failed)?;
@@ -176,6 +177,7 @@ pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery
     }
     let (limit, pages) =
         (page_size(query.limit)?, Pages::of(caller.account(query.asset), "coins", query.cursor.as_deref())?);
+    caller.check_asset(query.asset).await?;
     caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
     let (mut snapshot, mut next_cursor) = (caller.snapshot(query.asset).await?, None);
     let time_us = pages.time_in(&mut snapshot).await?;
@@ -294,6 +296,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
     let is_newest_first = query.order.unwrap_or_default() == Order::Newest;
     let question = ("payments", &reference, after_us, until_us, is_newest_first);
     let pages = Pages::of(caller.account(query.asset), question, query.cursor.as_deref())?;
+    caller.check_asset(query.asset).await?;
     let deadline = caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
     let (mut has_waited, mut has_every_ack) = (false, matches!(query.wait_for, Some(WaitFor::Now)));
     loop {

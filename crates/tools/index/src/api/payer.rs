@@ -34,6 +34,7 @@ pub(super) struct Payer {
 #[utoipa::path(get, path = "/v1/owners/{address}/payer", tag = "money", params(("address" = String, Path), PayerQuery),
     responses((status = 200, body = Payer, description = "If there is none, ask the customer for an address."), Failures))]
 pub(super) async fn get_payer(caller: Caller, Query(query): Query<PayerQuery>) -> Reply<Payer> {
+    caller.check_asset(query.asset).await?;
     let payer = match caller.api.client.payment(query.payment).await.map_err(cluster_failed)? {
         FoundPayment::Accepted { signed, .. } if signed.payment().paid_to(caller.owner, query.asset) > 0 => {
             signed.sole_payer()

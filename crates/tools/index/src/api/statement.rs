@@ -24,7 +24,7 @@ use crate::now_us;
 
 /// It begins with a byte order mark, without which Excel does not read UTF-8.
 const CSV_HEADER: &str =
-    "\u{feff}time,kind,payment,received,sent,change,covered,balance,reference,counterparties\r\n";
+    "\u{feff}time,kind,payment,received,sent,change,covered,balance,reference,counterparties,asset\r\n";
 
 #[derive(Clone, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -77,6 +77,7 @@ pub(super) struct Statement {
 }
 
 struct Sheet {
+    asset: Asset,
     /// The period has the timestamps above the first, up to and including the second.
     period_us: (u64, u64),
     opening: Totals,
@@ -95,10 +96,10 @@ pub(super) async fn get_statement(
 ) -> Reply<Statement> {
     let limit = page_size(query.limit)?;
     query.wait(&mut caller).await?;
-    let Sheet { period_us, opening, closing, entries, next_cursor, complete } =
+    let Sheet { asset, period_us, opening, closing, entries, next_cursor, complete } =
         query.read(&caller, limit).await?;
     Ok(Json(Statement {
-        asset: query.asset,
+        asset,
         owner: Address(caller.owner),
         from: show_time(period_us.0 + 1),
         to: show_time(period_us.1 + 1),
@@ -116,6 +117,7 @@ pub(super) async fn get_statement(
 /// A whole statement, for a spreadsheet
 ///
 /// The first row is `opening`, and the last is `closing`. An apostrophe precedes each reference, so that it stays text.
+/// The last column is the asset, which is empty for the founding one.
 #[utoipa::path(get, path = "/v1/owners/{address}/statement.csv", tag = "money", params(("address" = String, Path), StatementQuery),
     responses((status = 200, body = String, content_type = "text/csv", description = "In UTF-8, with a byte order mark.",
         headers(("Tollgate-Complete-Until" = String))), Failures))]
@@ -140,7 +142,7 @@ pub(super) async fn get_statement_csv(
     let mut before = first.opening;
     let head = [
         CSV_HEADER.into(),
-        csv(vec![balance_row("opening", first.period_us.0, &before)]),
+        csv(vec![balance_row("opening", first.asset, first.period_us.0, &before)]),
         rows(&first, &mut before),
     ]
     .concat();
@@ -196,6 +198,7 @@ impl StatementQuery {
         if after_us > Some(now_us()) {
             return Err(ApiError::bad_request("that time has yet to come").at_field("from"));
         }
+        caller.check_asset(self.asset).await?;
         let needed_us = if until_us < now_us() { until_us } else { after_us.unwrap_or(0) };
         let pages = self.pages(caller)?;
         let (epoch, time_us) = pages.needed();
@@ -244,6 +247,7 @@ impl StatementQuery {
         let place = more_after.map(|it| (until_us, it.timestamp_us, it.prefix, closing));
         let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
         Ok(Sheet {
+            asset: self.asset,
             period_us: (after_us, until_us),
             opening,
             closing,
@@ -259,7 +263,7 @@ fn covered(before: &Totals, after: &Totals) -> Number {
     Number(unexplained(after) - unexplained(before))
 }
 
-type Row = [String; 10];
+type Row = [String; 11];
 
 fn rows(sheet: &Sheet, before: &mut Totals) -> Vec<u8> {
     let rows = sheet.entries.iter().map(|Entry { posting, after }| {
@@ -280,17 +284,21 @@ fn rows(sheet: &Sheet, before: &mut Totals) -> Vec<u8> {
             after.balance.to_string(),
             reference,
             Vec::from_iter(posting.counterparties.iter().map(|it| Address(*it).to_string())).join(" "),
+            sheet.asset.to_string(),
         ]
     });
-    let closing =
-        sheet.next_cursor.is_none().then(|| balance_row("closing", sheet.period_us.1, &sheet.closing));
+    let closing = sheet
+        .next_cursor
+        .is_none()
+        .then(|| balance_row("closing", sheet.asset, sheet.period_us.1, &sheet.closing));
     csv(rows.chain(closing).collect())
 }
 
 /// `time_us` is the last timestamp that the balance counts.
-fn balance_row(kind: &str, time_us: u64, totals: &Totals) -> Row {
+fn balance_row(kind: &str, asset: Asset, time_us: u64, totals: &Totals) -> Row {
     let mut row = Row::default();
     (row[0], row[1], row[7]) = (show_time(time_us + 1), kind.into(), totals.balance.to_string());
+    row[10] = asset.to_string();
     row
 }
 

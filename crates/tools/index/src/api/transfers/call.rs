@@ -14,8 +14,8 @@ use tollgate_payment::{Amount, MAX_REFERENCE_BYTES, Output, Payment, PublicKey, 
 use tollgate_proto::v1::Access;
 
 use super::{Body, Outcome, Refund, Transfer};
-use crate::api::Api;
 use crate::api::caller::{covered_until_us, end_us};
+use crate::api::{Api, assets};
 use crate::transfers::{self, Obstacle, Order, PART_PAYEES, Part, Verdict, payees_in};
 
 const MAX_KEY_BYTES: usize = 255;
@@ -151,7 +151,7 @@ impl Call {
             }
             refusal => {
                 let payees_paid = payees_in(first_unpaid, self.payees.len()).start;
-                Some(Outcome::Refused { error: self.error_of(refusal), payees_paid })
+                Some(Outcome::Refused { error: self.error_of(api, refusal).await, payees_paid })
             }
         };
         false
@@ -206,17 +206,22 @@ impl Call {
                 if Terms::new(self.nonce, &self.reference, wanted) == Terms::of(signed.payment()) {
                     self.outcome = Some(Outcome::Paid { payments: vec![*id] });
                 } else {
-                    self.refuse(self.error_of(&Obstacle::KeyReused));
+                    self.refuse(self.error_of(api, &Obstacle::KeyReused).await);
                 }
             }
             (Part::Repeat(_), _) => self.reason = "this key has a body that may yet be accepted",
             (_, Obstacle::Wait(reason)) => self.reason = reason,
-            (_, refused) => self.refuse(self.error_of(refused)),
+            (_, refused) => self.refuse(self.error_of(api, refused).await),
         }
     }
 
-    fn error_of(&self, obstacle: &Obstacle) -> ApiError {
+    /// An unknown asset is named only in place of another refusal, so a node that is behind cannot have a paid key refused.
+    async fn error_of(&self, api: &Api, obstacle: &Obstacle) -> ApiError {
         let asset = self.account.asset;
+        let found_nothing = matches!(obstacle, Obstacle::Short { balance: 0 } | Obstacle::Unused);
+        if found_nothing && api.assets.has(&api.client, asset).await == Ok(false) {
+            return assets::unknown(asset);
+        }
         match obstacle {
             Obstacle::Short { balance } => {
                 conflict("insufficient_funds", format!("the balance is only {}", asset.show(balance)))
@@ -257,8 +262,9 @@ impl Call {
             self.lacks_sale = true;
             return Ok(());
         };
-        let sale = Amount::new(signed.payment().paid_to(owner, asset))
-            .ok_or_else(|| self.error_of(&Obstacle::Unused))?;
+        let Some(sale) = Amount::new(signed.payment().paid_to(owner, asset)) else {
+            return Err(self.error_of(api, &Obstacle::Unused).await);
+        };
         if timestamp_us <= covered_until_us(access) {
             return Err(conflict(
                 "refund_unknown",

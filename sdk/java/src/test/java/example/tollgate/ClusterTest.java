@@ -106,7 +106,11 @@ final class ClusterTest {
     transfers.refund(till, whole, "b");
     assertEquals(
         Map.of(Asset.FOUNDING, BigInteger.valueOf(1191)), cluster.index.balances(shop.owner()));
-    assertEquals(BigInteger.ZERO, cluster.index.balance(shop.owner(), new Asset("EUR")));
+    Asset mistyped = new Asset("EURO");
+    assertEquals(
+        "unknown_asset",
+        assertThrows(ApiException.class, () -> cluster.index.balance(shop.owner(), mistyped))
+            .code());
     assertEquals(Optional.of(sales.get(3)), paymentOf(10, "é & 3"));
     assertEquals(Optional.empty(), paymentOf(11, "é & 3"));
   }
