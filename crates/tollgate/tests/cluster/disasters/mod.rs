@@ -15,6 +15,7 @@ mod old_archives;
 mod one_history;
 mod recovery_owner;
 mod stores;
+mod transfers;
 mod under_load;
 mod wallets;
 mod whole_life;

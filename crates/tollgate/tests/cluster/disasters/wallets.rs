@@ -1,6 +1,6 @@
 //! Wallets on a ledger that is restored without its last payments.
 
-mod seeded;
+pub mod seeded;
 
 use std::fs;
 

@@ -245,7 +245,7 @@ fn gain(key: PublicKey, payment: &Payment) -> i128 {
     payment.coins().map(own).sum::<i128>() - payment.inputs().map(own).sum::<i128>()
 }
 
-async fn read_feed(cluster: &TestCluster) -> Vec<Payment> {
+pub async fn read_feed(cluster: &TestCluster) -> Vec<Payment> {
     let (present, mut all) = (cluster.via(0).present().await.unwrap(), Vec::new());
     let mut feed =
         FeedReader::new(cluster.endpoints.clone(), FeedCursor::default(), OwnerFilter::default()).unwrap();
