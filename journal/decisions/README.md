@@ -223,7 +223,9 @@
 ## The index and webhooks
 
 - [The index](index.md)
+- [The keys from before an export](keys-from-before-an-export.md)
 - [Webhooks' settings are a log of immutable records](log-of-webhooks.md)
+- [A payout is judged as a whole](payouts-as-a-whole.md)
 - [Transfers that pay once](transfers.md)
 - [Watching the index](watching-the-index.md)
 

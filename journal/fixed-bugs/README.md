@@ -341,6 +341,7 @@
 - [A restore without the last rotation's file let the replaced issuer mint](restore-misses-the-last-rotation.md)
 - [A restore took any key for the founding issuer](restore-takes-any-issuer.md)
 - [A restore missed a rotation of which no trace was left](rotation-without-a-trace.md)
+- [A mistyped asset had a balance of 0, and a statement named no asset](unknown-asset-had-a-balance.md)
 
 ## SDKs and the wallet
 
@@ -414,6 +415,7 @@
 - [One store that was down held webhooks back](down-store-stalls-webhooks.md)
 - [A dump of `hooks` deadlocked with the running index, and was dropped whole](dump-deadlocked-with-the-index.md)
 - [A database that came back empty took the sound ones back to the ledger's beginning](empty-database-drags-the-others-back.md)
+- [An index that began from an export paid keys again, and refunded more than a sale](export-forgot-keys-and-refunds.md)
 - [`history` began at the index's export without saying so](history-began-at-an-export.md)
 - [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
 - [Through PgBouncer's transaction mode, the index started and answered only 503](index-behind-a-pooler.md)
@@ -434,8 +436,12 @@
 - [The pages of `coins` were about different moments](pages-of-coins.md)
 - [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
 - [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
+- [`payees_paid` did not say who was paid](payees-paid-was-no-prefix.md)
+- [After a restore, a payout said that it had paid nobody, and paid 1,000 payees again](payout-forgot-its-kept-parts.md)
 - [The index could send webhooks' secrets to PostgreSQL in the clear](postgres-in-the-clear.md)
 - [After a start from a backup and a restore, the index kept lost payments](reader-keeps-what-a-backup-lacked.md)
+- [A wallet's receipt passed for a sale, so one sale was refunded twice](receipt-passed-for-a-sale.md)
+- [A database that had gone back refused a key whose body could still be accepted](refusal-beside-a-live-body.md)
 - [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
 - [A database that was down when `--readers` changed ended the index when it returned](returning-database-ended-the-index.md)
 - [A silent database stalled the owners of the others](slow-database-stalled-the-others.md)
