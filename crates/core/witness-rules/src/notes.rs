@@ -6,6 +6,8 @@
 //! 2. An abandonment visits every listed store, and is refused if one shows a plan.
 //! 3. A plan visits every listed store, or else one of them and a [quorum](crate::Quorum) of each group's witnesses.
 //! 4. A plan is refused if a store or a witness shows another with which it shares no store.
+//! 5. A snapshot of a store has the store's ID, and lacks whatever came later. So a plan visits every store of an earlier one, and
+//!    once a witness has retired, some store must have a plan's own note.
 //!
 //! Where those are out of reach, only an operator's word that nothing else survives can stand in. It overrules no note.
 
@@ -16,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Abandonment;
 
-/// Names one store, wherever it is mounted. A copy of it has another.
+/// Names one store, wherever it is mounted. A copy of its files has another, but a snapshot of its volume does not.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StoreId(pub String);
 
@@ -82,6 +84,11 @@ impl Notes {
         self.all.iter().filter_map(|note| if let Note::Plan(it) = note { Some(it) } else { None })
     }
 
+    /// Whether a plan has written to these very stores, as it does before it retires a witness. Only the witnesses are told a handle.
+    pub fn have_a_plans_own_note(&self) -> bool {
+        self.plans().any(|plan| !plan.0.iter().any(|text| text.starts_with('!')))
+    }
+
     pub fn show_a_restore(&self) -> bool {
         self.has_restore_begun || self.plans().next().is_some()
     }
@@ -119,6 +126,12 @@ impl PlannedStores {
     pub fn includes_one_of(&self, stores: &Stores) -> bool {
         let own = self.stores();
         stores.iter().any(|(StoreId(id), at)| own.contains_key(id.as_str()) || own.contains_key(at.as_str()))
+    }
+
+    /// Where each of its stores was that is not among these.
+    pub fn beyond(&self, stores: &Stores) -> Vec<&str> {
+        let is_among = |name: &str| stores.iter().any(|(StoreId(id), at)| id == name || at == name);
+        self.stores().into_iter().filter(|(name, _)| !is_among(name)).map(|(_, at)| at).collect()
     }
 
     /// What an operator calls the plan.

@@ -106,6 +106,10 @@ impl Testimony {
         self.replies.iter().all(|it| it.is_retired)
     }
 
+    pub(crate) fn is_any_retired(&self) -> bool {
+        self.replies.iter().any(|it| it.is_retired)
+    }
+
     /// Fails unless those that have answered are enough to stop every group.
     pub fn check_quorums(&self) -> Result<()> {
         ensure!(!self.replies.is_empty(), "no witness has answered");

@@ -83,6 +83,7 @@ impl<'a> Succession<'a> {
         // A node may have stored other IDs first.
         self.read_notes().await?;
         self.announce().await?;
+        self.check_no_snapshot()?;
         let note = Note::Plan(PlannedStores::of(&self.notes.visited));
         try_join_all(self.books.iter().map(|it| it.write(&note))).await?;
         self.read_notes().await?;
@@ -132,6 +133,27 @@ impl<'a> Succession<'a> {
             "only {} may know of another restore, or of abandoned witnesses. Name that too, and not a copy of it. If every \
              store and witness that has not answered is destroyed, and hides neither, add --nothing-else-survives",
             unread.join(" or ")
+        );
+        Ok(())
+    }
+
+    /// In a snapshot of a store, a plan would overlook a cluster that was founded in the store itself.
+    fn check_no_snapshot(&self) -> Result<()> {
+        let mut unread = self.notes.plans().flat_map(|plan| plan.beyond(&self.notes.visited));
+        let doubt = match unread.next() {
+            Some(store) => {
+                format!("an earlier plan also named {store}, where a cluster may have been founded")
+            }
+            None if self.testimony.is_any_retired() && !self.notes.have_a_plans_own_note() => {
+                "a plan has retired the witnesses, but these stores lack its note, so they may be backups"
+                    .into()
+            }
+            None => return Ok(()),
+        };
+        ensure!(
+            self.stated.nothing_else_survives,
+            "{doubt}. Name that plan's very stores. If they are destroyed, and no cluster was founded from them, add \
+             --nothing-else-survives"
         );
         Ok(())
     }

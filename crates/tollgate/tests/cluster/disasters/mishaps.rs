@@ -122,7 +122,9 @@ async fn a_store_that_a_restore_has_left_out_founds_no_second_cluster() {
     wait_until_archived(&old.local.archive_dirs()).await;
     old.local.kill_all();
     let from_both = Plan::make(old.local.dir(), "--retire");
-    Plan::make(old.local.dir(), "--retire --archive archive")
+    let from_one = "--retire --archive archive";
+    assert_says(try_plan(old.local.dir(), from_one).unwrap_err(), "an earlier plan also named");
+    Plan::make(old.local.dir(), &format!("{from_one} --nothing-else-survives"))
         .found(spec(1), &["--archive-is-replicated"])
         .unwrap();
 

@@ -73,6 +73,39 @@ async fn abandoning_the_retired_witnesses_does_not_revive_the_cluster() {
     restore_and_spend(&old, &plan, &[], &coins).await;
 }
 
+/// Returns the flag that names the snapshot. Hard links keep the identity of a store's files, as a snapshot of its volume does.
+fn snapshot(old: &TestCluster, store: usize, name: &str) -> String {
+    let paths = [old.local.archive_dirs()[store].clone(), old.local.dir().join(name)];
+    // It fails if a witness replaces a temporary file meanwhile, but copies all others.
+    Command::new("cp").arg("-al").args(paths).output().unwrap();
+    format!("--archive {name}")
+}
+
+#[tokio::test]
+async fn late_snapshots_of_every_store_give_no_second_restore() {
+    let (mut old, coins) = settled(1).await;
+    old.local.kill_all();
+    let plan = Plan::make(old.local.dir(), "--retire");
+    let stores = [snapshot(&old, 0, "late"), snapshot(&old, 1, "late-mirror")].join(" ");
+    restore_and_spend(&old, &plan, &[], &coins).await;
+    tollgate_known_bug::known_bug("late-snapshots-of-every-store", "a second plan has passed", || {
+        assert!(try_plan(old.local.dir(), &stores).is_err(), "a second plan has passed")
+    });
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_store_gives_no_second_restore() {
+    let (mut old, coins) = settled(1).await;
+    old.local.kill_all();
+    let (folder, early) = (old.local.dir(), [snapshot(&old, 0, "early"), snapshot(&old, 1, "early-mirror")]);
+    let plan = Plan::make(folder, "--retire");
+    let late = snapshot(&old, 0, "late");
+    restore_and_spend(&old, &plan, &[], &coins).await;
+    for stores in [&early[0], &early.join(" "), &late, &early[0]] {
+        assert_says(try_plan(folder, &format!("--retire {stores}")).unwrap_err(), "that plan's very stores");
+    }
+}
+
 #[tokio::test]
 async fn abandoning_needs_every_store_or_the_word_that_nothing_else_survives() {
     let (mut cluster, coins) = settled(3).await;
