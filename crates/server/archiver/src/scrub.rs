@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_archive::{Error, Mirror, ScrubReport};
-use tollgate_process::wall_clock;
 
 use crate::archiver::Archiver;
 use crate::export_lag::led_first_shard;
@@ -21,7 +20,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const REPAIRS_PER_LOOK: usize = 64;
 
 pub(super) async fn run(archiver: Arc<Archiver>) {
-    let (started, health, settings) = (wall_clock().seconds(), &archiver.archive.health, &archiver.settings);
+    let (health, settings) = (&archiver.archive.health, &archiver.settings);
     let (mut tried, mut fault) = (BTreeSet::new(), None);
     loop {
         sleep(LONGEST_PAUSE.min(LOOK_EVERY * settings.upload_interval).min(settings.read_back_within / 20))
@@ -34,7 +33,7 @@ pub(super) async fn run(archiver: Arc<Archiver>) {
         let mut reports = Vec::new();
         for archive in archiver.archive.stores.stores().iter().filter_map(Mirror::opened) {
             // An outage has its own alarm.
-            reports.extend(ScrubReport::read_all(archive, started).await);
+            reports.extend(ScrubReport::read_all(archive).await);
         }
         let Some(ScrubReport { all_read_since, suspects, .. }) =
             reports.into_iter().min_by_key(|it| it.all_read_since)

@@ -59,8 +59,8 @@ async fn ask(lanes: &dyn AdminLanes, shard: Route, present: &BTreeSet<NodeId>) -
 fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let (mut ranges, mut unsettled, mut digest) = (Vec::new(), Vec::new(), 0u64);
-    let (mut supply, mut unspent) = (Supply::default(), 0);
-    for (Route { group: shard, membership, .. }, reports) in &shards {
+    let (mut supply, mut unspent, mut has_split) = (Supply::default(), 0, false);
+    for (Route { group: shard, membership, range, .. }, reports) in &shards {
         let earlier_problems = audit.problems.len();
         let leaders = reports.iter().filter_map(|(_, it)| it.as_ref().filter(|it| it.leads));
         let term = leaders.map(|leader| leader.term).max();
@@ -97,6 +97,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         let Some((_, Inspection { audit: books, .. })) = reports.last() else { continue };
         digest = digest.wrapping_add(books.digest);
         ranges.push(books.range);
+        has_split |= books.range.first == range.first && books.range.last < range.last;
         supply += books.supply.clone();
         unspent += books.unspent;
         audit.coins += books.coins;
@@ -105,19 +106,26 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
 
     audit.digest = format!("{digest:016x}");
     audit.set_supply(&supply);
-    audit.is_unbalanced = supply.outstanding().map(|it| it.iter().map(|(_, sum)| sum).sum()) != Some(unspent);
+    let is_covered = cover_every_id_once(&ranges);
+    // A shard that has split since the view was made answers for its lower part only, and the new one is not asked.
+    let sums_differ =
+        !has_split && supply.outstanding().map(|it| it.iter().map(|(_, sum)| sum).sum()) != Some(unspent);
+    audit.is_unbalanced = sums_differ && is_covered;
     let Audit { minted, redeemed, claims, .. } = audit;
-    if !cover_every_id_once(&ranges) {
-        audit.problems.push("the shards that answered do not cover every ID exactly once".into());
+    let uncovered = "the shards that answered do not cover every ID exactly once";
+    if has_split {
+        unsettled.push(format!("{uncovered}, since one has just split"));
+    } else if !is_covered {
+        audit.problems.push(uncovered.into());
         audit.unheard_problems += usize::from(ranges.len() < shards.len());
     }
     if claims > 0 {
         unsettled.push(format!("{claims} claims are left"));
     }
-    if audit.is_unbalanced && audit.assets.is_empty() {
+    if sums_differ && audit.assets.is_empty() {
         audit.unspent = unspent;
         unsettled.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
-    } else if audit.is_unbalanced {
+    } else if sums_differ {
         unsettled.push(
             "in some asset, minted less redeemed is not unspent; `tollgate audit --offline` checks each"
                 .into(),
@@ -240,5 +248,13 @@ mod tests {
         assert!(
             problems(|it| on_every_replica(&mut it[1], |it| it.range.last -= 1)).contains("cover every ID")
         );
+    }
+
+    #[test]
+    fn a_shard_that_has_just_split_leaves_the_audit_unsettled_and_not_unbalanced() {
+        let keep_a_half = |it: &mut Books| (it.range.last, it.unspent) = (1 << 30, 12);
+        let audit = audit_after(|it| on_every_replica(&mut it[0], keep_a_half));
+        assert_eq!((audit.problems.len(), audit.unsettled), (1, 1), "{:?}", audit.problems);
+        assert!(audit.balances());
     }
 }

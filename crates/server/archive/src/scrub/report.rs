@@ -32,8 +32,9 @@ impl ScrubReport {
         stores.write(name(worker), self).await
     }
 
-    /// The reports in one store as one. A worker that has made none for its present part has read nothing since `otherwise`.
-    pub async fn read_all(archive: &Archive, otherwise: u64) -> Result<Self> {
+    /// The reports in one store as one. A worker that has made none for its present part has read nothing since the ledger began.
+    pub async fn read_all(archive: &Archive) -> Result<Self> {
+        let founded = u64::from(archive.ledger().founded());
         let (mut all, mut worker) =
             (Self { workers: 1, all_read_since: u64::MAX, suspects: BTreeSet::new() }, 0);
         while worker < all.workers {
@@ -42,7 +43,7 @@ impl ScrubReport {
                 report => report?.filter(|it| worker == 0 || it.workers == all.workers),
             };
             all.all_read_since =
-                all.all_read_since.min(report.as_ref().map_or(otherwise, |it| it.all_read_since));
+                all.all_read_since.min(report.as_ref().map_or(founded, |it| it.all_read_since));
             if let Some(Self { workers, suspects, .. }) = report {
                 all.workers = workers.clamp(1, MAX_WORKERS);
                 all.suspects

@@ -264,9 +264,12 @@ async fn every_sealed_file_is_in_one_folder() {
 async fn the_reports_together_are_as_old_as_a_worker_that_is_absent_or_has_had_another_part() {
     let sites = Sites::new().await;
     let (stores, archive) = (ScrubbedStores::open(stores_of(&sites)).await.unwrap(), sites.0[1].open().await);
-    let since_after = async |worker, workers, all_read_since| {
+    // Times count from the ledger's founding, which is at 1.
+    let before = u64::from(archive.ledger().founded()) - 1;
+    let since_after = async |worker, workers, since: u64| {
+        let all_read_since = before + since;
         ScrubReport { workers, all_read_since, suspects: [].into() }.write(&stores, worker).await.unwrap();
-        ScrubReport::read_all(&archive, 1).await.unwrap().all_read_since
+        ScrubReport::read_all(&archive).await.unwrap().all_read_since - before
     };
     assert_eq!(since_after(1, 2, 5).await, 1);
     assert_eq!(since_after(0, 2, 7).await, 5);
