@@ -8,13 +8,11 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use tollgate_admin::{Admin, AssetBooks, Audit};
-use tollgate_archive::{Archive, ArchiveLimits, Depth};
 use tollgate_client::{Client, ConnectArgs};
 use tollgate_durable::Readers;
 use tollgate_export::{
-    Books, Crew, Limits, Source, Worker, audit_books, audit_history, audit_since, show_time,
+    Books, Crew, Limits, Source, Worker, audit_books, audit_history, audit_since, audit_stores, show_time,
 };
-use tollgate_node::ArchiveLocation;
 use tollgate_payment::{Asset, Ledger, LedgerId, PublicKey, Sums};
 use tollgate_process::LogFormat;
 
@@ -25,8 +23,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A ledger is under load if it changes within this time, after the wait for quiet is over.
 const LOAD_SHOWS_WITHIN: Duration = Duration::from_secs(3);
 const ARCHIVED_WITHIN: Duration = Duration::from_secs(60);
-/// A new shard may write to a slow store before its split has arrived there.
-const SPLIT_ARRIVES_WITHIN: Duration = Duration::from_secs(20);
 
 /// Check that the ledger's totals add up
 ///
@@ -238,21 +234,16 @@ async fn since_record(args: &Args, path: &Path, source: &Source, issuer: PublicK
 async fn of_archive(args: &Args) -> Result<()> {
     ensure!(args.record.is_some() || args.workers.count() == 1, "with --offline, --workers needs --record");
     let locations = args.stores.locations()?;
-    let source = Source::open(stores::open(&locations)?, None).await?;
+    let stores = stores::open(&locations)?;
+    let source = Source::open(stores.clone(), None).await?;
     let issuer = args
         .issuer
         .map_or_else(|| saved_issuer(&args.stores.admin_dir, source.signing_ledger(u64::MAX)), Ok)?;
-    let (mut problems, read_whole) = (Vec::new(), if args.record.is_some() { &[] } else { &locations[..] });
-    for location in read_whole {
-        let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);
-        problems.extend(found.iter().map(|problem| format!("at {location}, {problem}")));
-    }
-    for location in read_whole {
-        let found = damaged_files(location, &source).await.unwrap_or_else(|error| vec![error]);
-        let found = Vec::from_iter(
-            found.iter().map(|it| format!("at {location}, {it}")).filter(|it| !problems.contains(it)),
-        );
-        problems.extend(found);
+    let mut problems = Vec::new();
+    if args.record.is_none() {
+        for (location, found) in locations.iter().zip(audit_stores(&source, &stores, issuer).await) {
+            problems.extend(found.iter().map(|problem| format!("at {location}, {problem}")));
+        }
     }
     let audited = match &args.record {
         Some(path) => since_record(args, path, &source, issuer).await.map_err(|it| format!("{it:#}")),
@@ -306,46 +297,6 @@ pub fn saved_issuer(admin: &Path, archived: LedgerId) -> Result<PublicKey> {
         read().with_context(|| format!("give --issuer or --admin-dir: cannot read {}", path.display()))?;
     ensure!(ledger.id == archived, "{} is not of the archive's ledger; give --issuer", path.display());
     Ok(ledger.issuer)
-}
-
-/// A gap only holds the watermark back, so the ledger below it would pass.
-async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::Result<Vec<String>> {
-    let (ledger, epoch) = (source.ledger(), source.epoch().number);
-    let archive = Archive::open(location.store()?, ledger, epoch, ArchiveLimits::default()).await?;
-    let mut survey = archive.survey(Depth::Headers).await?;
-    let deadline = Instant::now() + SPLIT_ARRIVES_WITHIN;
-    while !survey.unattached.is_empty() && Instant::now() < deadline {
-        sleep(SPLIT_ARRIVES_WITHIN / 4).await;
-        let still = archive.survey(Depth::Headers).await?.unattached;
-        survey.unattached.retain(|it| still.contains(it));
-    }
-    let mut gaps = Vec::from_iter(
-        survey.unattached.iter().map(|it| format!("the split that began stream {it:08x} is missing")),
-    );
-    for stream in &survey.streams {
-        let shard = stream.origin.shard();
-        gaps.extend(stream.is_lost.then(|| format!("stream {shard:08x} has no file")));
-        gaps.extend(
-            stream
-                .gaps
-                .iter()
-                .map(|it| format!("stream {shard:08x} lacks records {} to {}", it.start, it.end - 1)),
-        );
-    }
-    let unsealed = archive.sealed_gaps().await?;
-    gaps.extend(unsealed.iter().map(|it| {
-        format!("no sealed file has the IDs from {:08x} on that expire at {}", it.prefix(), it.expiry().0)
-    }));
-    Ok(gaps)
-}
-
-/// The history needs no sealed file, and only one copy of each segment.
-async fn damaged_files(
-    location: &ArchiveLocation,
-    source: &Source,
-) -> tollgate_archive::Result<Vec<tollgate_archive::Error>> {
-    let store = location.store()?.with_only_proved_damage();
-    Archive::open(store, source.ledger(), 0, ArchiveLimits::default()).await?.damaged_files().await
 }
 
 fn books_as_json(Books { epoch, time, totals }: &Books) -> Value {

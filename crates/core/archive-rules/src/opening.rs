@@ -20,6 +20,9 @@ pub struct Opening {
     pub begun_at: Option<u64>,
     /// No payment at or below this timestamp expires at `ids_from` or later.
     pub ids_after: u64,
+    /// The restore has checked that the earlier epochs' clusters missed no ID below `ids_from`, and has counted the others twice.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_checked_ids: bool,
     /// Those of earlier restores too.
     pub losses: Losses,
     /// The coins of lost parents that carried payments spend. They are new money, which only releases up to deabbc1e made.

@@ -1,13 +1,16 @@
 //! Finding a sealed file that a store lacks. A shard seals its expiries in order, so any later file shows that an earlier one is due.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
-use futures::future::try_join_all;
-use tollgate_archive_rules::{ExpirySpan, names};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tollgate_archive_rules::{Coverage, ExpirySpan, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::FineRange;
 
 use crate::{Archive, Result, verify::sealed_at};
+
+const LISTINGS_AT_ONCE: usize = 16;
 
 /// The ranges of the files in each folder.
 type Folders = HashMap<String, Vec<FineRange>>;
@@ -48,6 +51,22 @@ impl Archive {
             folders.entry(folder).or_default().extend(ranges);
         }
         Ok(stores[0].pass_covered(epoch.number, epoch.ids_from(), &mut folders).1)
+    }
+
+    /// The sealed files of `epoch` that have some of these expiries.
+    pub async fn sealed_within(&self, epoch: u32, expiries: Range<u32>) -> Result<Vec<Coverage>> {
+        let (ids, mut spans) = (names::ids(epoch), Vec::new());
+        for seconds in self.store.numbered_folders(&ids, 10).await? {
+            let starts = self.store.numbered_folders(&format!("{ids}/{seconds:010}"), 10).await?;
+            let overlaps =
+                |start: &u32| *start < expiries.end && start.saturating_add(seconds) > expiries.start;
+            spans.extend(starts.into_iter().filter(overlaps).map(|start| ExpirySpan { start, seconds }));
+        }
+        let list = |span| async move {
+            let ranges = self.list_sealed(epoch, span).await?;
+            Result::<_>::Ok(Vec::from_iter(ranges.iter().map(|&range| Coverage { epoch, range, span })))
+        };
+        stream::iter(spans).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_concat().await
     }
 
     /// Whether an operator has said here that the files which no store has are lost for good.

@@ -84,3 +84,12 @@ impl WitnessCopy {
 pub(crate) fn folder(epoch: u32) -> String {
     format!("{}/witnesses", names::epoch_folder(epoch))
 }
+
+impl Archive {
+    /// The highest count of rotations and orders in the copies of an epoch's witnesses.
+    pub async fn witnessed_counts(&self, epoch: u32) -> Result<u32> {
+        let records = WitnessCopy::read_all(&self.store, self.ledger(), epoch).await?;
+        let count = |record| if let Record::Rotation(count) = record { count } else { 0 };
+        Ok(records.into_iter().map(count).max().unwrap_or(0))
+    }
+}

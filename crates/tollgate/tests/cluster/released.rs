@@ -343,9 +343,10 @@ async fn open_in_place(format: u16) {
     }
     check_after_crash(&mut old, "1657", 5).await;
     for node in old.local.nodes() {
-        let is_open_to = |build| small_file::load(&node.data_dir().join("view"), build).is_ok();
-        assert!(deabbc1e_refuses(&node.data_dir().join("view")), "{} would be set aside", node.name);
-        assert_eq!(is_open_to(27), format < FORMAT, "whether {} can go back to the last release", node.name);
+        let view = node.data_dir().join("view");
+        assert!(format >= 27 || deabbc1e_refuses(&view), "{} would be set aside", node.name);
+        let version = small_file::version_of(&view).unwrap().unwrap();
+        assert_eq!(version <= 27, format < FORMAT, "whether {} can go back to the last release", node.name);
     }
     succeed(&mut old.command("upgrade"));
     assert_eq!(old.run("status")["format"]["in_use"], FORMAT);

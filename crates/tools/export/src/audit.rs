@@ -4,14 +4,18 @@ use std::path::Path;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tollgate_archive::Epoch;
 use tollgate_payment::{Ledger, PublicKey};
-use tollgate_topology::{FineRange, IdRange};
+use tollgate_topology::{FineRange, IdRange, Timestamp};
 
 use crate::chore::Task;
 use crate::digest::{Digest, DigestKey};
 use crate::manifest::Manifest;
+use crate::seals::Expired;
 use crate::tasks::spawn;
-use crate::{Books, Coins, Crew, Error, Limits, Result, Source, Tally, Totals, Unspent, Violation};
+use crate::{
+    Books, Coins, Crew, Error, IdWindow, Limits, Result, Source, Tally, Totals, Unspent, Violation, Worker,
+};
 
 /// What an audit has proved, and so where the next may begin. The auditor keeps it, outside the archive.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -22,6 +26,9 @@ pub struct AuditRecord {
     digest: Digest,
     /// It has no files. Its frontier's hashes stand for all earlier payments.
     reached: Manifest,
+    /// The sealed files of all earlier expiries have been compared with the streams.
+    #[serde(default)]
+    compared_below: u32,
 }
 
 impl AuditRecord {
@@ -36,7 +43,8 @@ pub async fn audit_books(crew: &Crew) -> Result<Books> {
 }
 
 /// Also checks every hash and signature since the `earlier` audit, or else since the ledger began. The coins must be just those
-/// that the earlier audit had and those payments leave, so an export that was forged meanwhile does not pass.
+/// that the earlier audit had and those payments leave, so an export that was forged meanwhile does not pass. A payment that
+/// was accepted twice shows once its ID is sealed, since a sealed file lists it once.
 pub async fn audit_since(
     crew: &Crew,
     issuer: PublicKey,
@@ -48,12 +56,17 @@ pub async fn audit_since(
         return Err(Error::OtherHistory);
     }
     let mut has_begun = earlier.is_some();
-    let AuditRecord { key, mut digest, mut reached, .. } = earlier.unwrap_or_else(|| AuditRecord {
-        ledger,
-        key: DigestKey(rand::random()),
-        digest: Digest::default(),
-        reached: Manifest::default(),
-    });
+    let AuditRecord { key, mut digest, mut reached, compared_below, .. } =
+        earlier.unwrap_or_else(|| AuditRecord {
+            ledger,
+            key: DigestKey(rand::random()),
+            digest: Digest::default(),
+            reached: Manifest::default(),
+            compared_below: 0,
+        });
+    let new_epochs = source.lineage.iter().map(|it| &it.0).filter(|it| it.number > reached.frontier.epoch);
+    // A restore seals some expiries again.
+    let resealed_from = new_epochs.map(Epoch::ids_from).min();
     while let Some(step) = source.step_after(has_begun.then_some(&reached.frontier), time) {
         let shares = crew.shares_of(&step);
         let shares = crew.run(Task::Verify { step: step.clone(), shares, ledger, key }).await?;
@@ -61,13 +74,22 @@ pub async fn audit_since(
         step.apply(&mut reached, shares.into_iter().map(|it| it.changes).collect());
         has_begun = true;
     }
+    source.check_ends(&reached.frontier).await?;
+    source.check_last_changes(issuer).await?;
     let (Books { totals, .. }, found) = count_coins(crew, time, Some(key)).await?;
     if found != digest
         || (Totals { last_issuer: reached.totals.last_issuer.clone(), ..totals }) != reached.totals
     {
         return Err(Violation::WrongExport.into());
     }
-    Ok(AuditRecord { ledger, key, digest, reached })
+    if compared_below == 0 || resealed_from.is_some() {
+        crew.check_opening().await?;
+    }
+    let from = resealed_from.unwrap_or(u32::MAX).min(compared_below);
+    let unsealed = source.first_unsealed().await?;
+    crew.check_seals(Expired { window: IdWindow::expiring_from(from, &reached.totals), time }).await?;
+    let compared_below = unsealed.min(u32::try_from(Timestamp(time).seconds()).unwrap_or(u32::MAX));
+    Ok(AuditRecord { ledger, key, digest, reached, compared_below })
 }
 
 async fn count_coins(crew: &Crew, time: u64, key: Option<DigestKey>) -> Result<(Books, Digest)> {
@@ -86,7 +108,7 @@ async fn count_coins(crew: &Crew, time: u64, key: Option<DigestKey>) -> Result<(
     Ok((Books { epoch: crew.source().epoch().number, time, ..outline.books() }, digest))
 }
 
-/// Sorts every coin since the ledger began on this machine, and checks every hash and signature. The latest export must then agree.
+/// Sorts every coin since the ledger began on this machine, and checks every hash and signature. The latest export and the sealed IDs must then agree.
 ///
 /// A shard that has stopped holds the watermark back, so coins that are spent twice are also sought beyond it.
 pub async fn audit_history(
@@ -115,6 +137,10 @@ pub async fn audit_history(
     if (Totals { last_issuer: totals.last_issuer.clone(), ..exported.totals() }) != totals {
         return Err(Violation::WrongExport.into());
     }
+    let crew = Crew::new(source, Worker::ALONE, scratch, limits).await?;
+    source.check_last_changes(issuer).await?;
+    crew.check_opening().await?;
+    crew.check_seals(Expired { window: IdWindow::ALL, time }).await?;
     Ok(Books { epoch: source.epoch().number, time, totals })
 }
 

@@ -46,6 +46,9 @@ pub(crate) struct Changes {
     /// Those in the sorter's window.
     #[serde(skip)]
     pub ids: Vec<AcceptedId>,
+    /// The number of payments that are late enough for that window, whatever their expiries.
+    #[serde(skip)]
+    pub candidates: u64,
 }
 
 impl Changes {
@@ -54,6 +57,7 @@ impl Changes {
         self.totals += other.totals;
         self.digest += other.digest;
         self.ids.extend(other.ids);
+        self.candidates += other.candidates;
     }
 }
 
@@ -229,8 +233,10 @@ impl Sorter {
             if self.key.is_some() || self.rows.has(&id) {
                 rows.extend(payment.coins().map(|coin| CoinRow::new(coin, false)));
             }
-            if self.window.is_some_and(|it| it.has(&id, timestamp)) && self.rows.has(&id) {
-                changes.ids.push(AcceptedId { id, serial, outputs: payment.output_count() });
+            if let Some(window) = self.window.filter(|it| timestamp > it.after && self.rows.has(&id)) {
+                let accepted = AcceptedId { id, serial, outputs: payment.output_count() };
+                changes.ids.extend(window.has(&id, timestamp).then_some(accepted));
+                changes.candidates += 1;
             }
             totals.payments += 1;
             totals.last_issuer.note(payment, timestamp);

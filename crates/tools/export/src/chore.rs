@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+use tollgate_archive::Accepted;
 use tollgate_archive::exports::{Encoded, Folder, Stage, Stamp};
 use tollgate_payment::{Ledger, PaymentId};
 use tollgate_topology::IdRange;
@@ -17,6 +18,7 @@ use crate::digest::{Digest, DigestKey};
 use crate::manifest::Run;
 use crate::merge::Merge;
 use crate::run::Sink;
+use crate::seals::Expired;
 use crate::stores::Stores;
 use crate::tasks::spawn;
 use crate::unspent::Request;
@@ -67,6 +69,10 @@ pub(crate) enum Task {
     },
     /// Finds the payments that `sought` names, and that are not in the window up to `time`.
     Seek { sought: Run, shares: Vec<IdRange>, window: IdWindow, time: u64 },
+    /// Counts the IDs of the window up to `time`, from the streams alone.
+    CountIds { shares: Vec<IdRange>, window: IdWindow, time: u64 },
+    /// Compares the sealed files with the streams.
+    CompareSeals { shares: Vec<IdRange>, expired: Expired },
 }
 
 /// What a share has found.
@@ -75,6 +81,10 @@ pub(crate) struct Share {
     pub changes: Changes,
     pub counts: Vec<Count>,
     pub absent: Vec<PaymentId>,
+    /// The payments among which the `counts` have sought their IDs.
+    pub candidates: u64,
+    pub ids: u64,
+    pub first_wrong_seal: Option<u32>,
 }
 
 /// What a range of IDs has.
@@ -101,7 +111,9 @@ impl Chore {
         match &self.task {
             Task::Spends { shares, .. } | Task::Verify { shares, .. } => *shares,
             Task::Count { shares, .. } => shares.len(),
-            Task::Seek { shares, .. } => shares.len(),
+            Task::Seek { shares, .. } | Task::CountIds { shares, .. } | Task::CompareSeals { shares, .. } => {
+                shares.len()
+            }
         }
     }
 
@@ -178,9 +190,10 @@ impl Chore {
                     while let Some(rows) = coins.next_rows().await? {
                         count.digest += key.map(|key| key.digest(&rows)).unwrap_or_default();
                     }
-                    unspent.visit_ids(range, |_| count.ids += 1).await?;
+                    share.candidates += unspent.visit_ids(range, |_| count.ids += 1).await?;
                     share.counts.push(Count { tally: coins.tally(), ..count });
                 }
+                share.candidates += unspent.sorted_candidates().await;
             }
             Task::Seek { sought, shares, window, time } => {
                 let (range, mut absent) = (shares[number], BTreeSet::new());
@@ -189,12 +202,17 @@ impl Chore {
                     absent.extend(rows.iter().map(|row| row.payment));
                 }
                 if !absent.is_empty() {
-                    let visit = |it: tollgate_archive::Accepted| {
-                        _ = window.has(&it.id, it.timestamp) && absent.remove(&it.id)
-                    };
+                    let visit = |it: Accepted| _ = window.has(&it.id, it.timestamp) && absent.remove(&it.id);
                     source.visit_payments(range, window.after + 1..=*time, visit).await?;
                 }
                 share.absent = absent.into_iter().collect();
+            }
+            Task::CountIds { shares, window, time } => {
+                let visit = |it: Accepted| share.ids += u64::from(window.has(&it.id, it.timestamp));
+                source.visit_payments(shares[number], window.after + 1..=*time, visit).await?;
+            }
+            Task::CompareSeals { shares, expired } => {
+                share.first_wrong_seal = source.first_wrong_seal(shares[number], *expired).await?;
             }
         }
         Ok(share)

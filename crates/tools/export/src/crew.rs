@@ -24,7 +24,7 @@ use crate::manifest::{Manifest, Run};
 use crate::run::Sink;
 use crate::stores::Stores;
 use crate::tasks::spawn;
-use crate::{Error, IdWindow, Limits, Outline, Result, Source, Worker, tidy};
+use crate::{Error, IdWindow, Limits, Outline, Result, Source, Violation, Worker, tidy};
 
 /// A share sorts about this many coins at most, unless one range has more. That bounds its scratch folder.
 const SHARE_COINS: u64 = 3 << 24;
@@ -135,7 +135,16 @@ impl Crew {
         let shares = group(ranges, self.shares_for((unsorted / SHARE_COINS) as usize), &firsts);
         let shares = shares.into_iter().map(Vec::from).collect();
         let task = Task::Count { outline: outline.clone().into(), shares, spent, window, key };
-        Ok(self.run(task).await?.into_iter().flat_map(|it| it.counts).collect())
+        let shares = self.run(task).await?;
+        if let Some(IdWindow { after, .. }) = window {
+            // The nodes find their IDs by the same code, so that they agree proves nothing.
+            let by_serials = self.source().count_by_serials(after, outline.end.frontier.time).await?;
+            let read = shares.iter().map(|it| it.candidates).sum();
+            if read != by_serials {
+                return Err(Violation::Miscounted { after, read, by_serials }.into());
+            }
+        }
+        Ok(shares.into_iter().flat_map(|it| it.counts).collect())
     }
 
     /// Those of the `sought` IDs that are not in the window up to `time`.
@@ -150,9 +159,7 @@ impl Crew {
         let (owner, amount) = (PublicKey([0; 32]), Amount::new(1).expect("it is not zero"));
         let rows = sought.map(|id| CoinRow::new(Input::new(id.coin(0), owner, amount), true));
         let sought = self.write(rows.collect()).await?;
-        let span = |it: &[IdRange]| IdRange { first: it[0].first, last: it[it.len() - 1].last };
-        let firsts = self.source().epoch().roots.iter().map(|it| it.range.first).collect();
-        let shares = group(ranges, self.shares_for(0), &firsts).into_iter().map(span).collect();
+        let shares = self.spans_of(ranges);
         let found = self.run(Task::Seek { sought: sought.clone(), shares, window, time }).await;
         self.delete(&sought).await;
         Ok(found?.into_iter().flat_map(|it| it.absent).collect())
@@ -161,6 +168,18 @@ impl Crew {
     /// Deletes the spends of an outline that is no longer needed.
     pub(crate) async fn discard(&self, Outline { end: Manifest { changes, .. }, .. }: &Outline) {
         self.delete(&changes.concat()).await
+    }
+
+    /// Shares of all IDs.
+    pub(crate) fn even_shares(&self) -> Vec<IdRange> {
+        self.spans_of(&Vec::from_iter(self.source().epoch().roots.iter().map(|it| it.range)))
+    }
+
+    /// Joins neighbours among the `ranges` into shares.
+    fn spans_of(&self, ranges: &[IdRange]) -> Vec<IdRange> {
+        let span = |it: &[IdRange]| IdRange { first: it[0].first, last: it[it.len() - 1].last };
+        let firsts = self.source().epoch().roots.iter().map(|it| it.range.first).collect();
+        group(ranges, self.shares_for(0), &firsts).into_iter().map(span).collect()
     }
 
     pub(crate) fn shares_of(&self, step: &Step) -> usize {

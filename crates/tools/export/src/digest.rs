@@ -1,10 +1,11 @@
-//! A digest of a set of coins, which can be summed in any order. Spending a coin takes it out again.
+//! A digest of a set of coins or IDs, which can be summed in any order. Spending a coin takes it out again.
 
-use std::ops::AddAssign;
+use std::{hash::Hasher, iter::Sum, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
-use siphasher::sip128::SipHasher24;
+use siphasher::sip128::{Hasher128, SipHasher24};
 use tollgate_archive::exports::CoinRow;
+use tollgate_payment::PaymentId;
 
 /// Without it, nobody can choose two sets with one digest.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -26,6 +27,19 @@ impl DigestKey {
             if row.spent { hash.wrapping_neg() } else { hash }
         };
         Digest(rows.iter().map(hash).fold(0, u128::wrapping_add))
+    }
+
+    pub fn digest_of_id(self, id: &PaymentId, serial: u64) -> Digest {
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write(&id.0);
+        hasher.write(&serial.to_be_bytes());
+        Digest(hasher.finish128().as_u128())
+    }
+}
+
+impl Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        Self(digests.map(|it| it.0).fold(0, u128::wrapping_add))
     }
 }
 

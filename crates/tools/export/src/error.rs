@@ -2,7 +2,7 @@
 
 use tollgate_payment::{CoinId, PaymentId};
 
-use crate::Tally;
+use crate::{Gap, Tally};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -14,6 +14,8 @@ pub enum Error {
     Violation(#[from] Violation),
     #[error("stream {shard:08x} of epoch {epoch} is complete only up to {}", show_time(*watermark))]
     Incomplete { epoch: u32, shard: u32, watermark: u64 },
+    #[error("the archive has a gap: no store has {0}, although later files exist")]
+    Gap(Gap),
     /// A file of an export. Whoever needed it starts again from an earlier manifest.
     #[error("no store has a sound copy of {name}")]
     Lost { name: String },
@@ -63,6 +65,19 @@ pub enum Violation {
     Unbalanced(Box<[Tally; 2]>),
     #[error("the latest export and its changes do not have the coins that the payments leave")]
     WrongExport,
+    #[error("{read} payments after {} were read, but their streams' serials count {by_serials}", show_time(*after))]
+    Miscounted { after: u64, read: u64, by_serials: u64 },
+    #[error(
+        "the restore that began epoch {epoch} forgot {count} accepted payments. Their statuses are wrong, and a mint among \
+         them can be accepted again. Restore the cluster with this build"
+    )]
+    ForgottenIds { epoch: u32, count: u64 },
+    #[error(
+        "a sealed file of the IDs that expire from {} on has other payments than the streams, so their statuses are wrong. \
+         Restore the cluster with this build",
+        show_time(u64::from(*.0) * 1_000_000)
+    )]
+    WrongSeal(u32),
 }
 
 /// A timestamp as text, for people.

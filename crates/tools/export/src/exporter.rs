@@ -169,11 +169,13 @@ impl Exporter {
         }
 
         let Leg { from, is_first, cut } = self.source.leg_after(head.as_ref().map(|it| &it.frontier));
+        // An earlier manifest of this epoch would hold later payments than its time says.
+        let earliest = self.source.time_of(&from);
         let (end, interval) = match (cut, goal) {
-            (Some(end), _) | (None, Goal::Export(_, end)) => (Some(end), 1),
+            (Some(end), _) | (None, Goal::Export(_, end)) => (Some(end.max(earliest)), 1),
             (None, Goal::Follow(interval)) => (None, interval),
         };
-        let next = (from.time / interval + 1) * interval;
+        let next = (from.time + 1).max(earliest).next_multiple_of(interval);
         let reached = walk::reach(&self.source.stores, &from, next, STEP_SEGMENTS).await?;
         let to = match end {
             None if reached < next => return Ok(None),

@@ -106,6 +106,13 @@ impl Source {
         &self.lineage.last().expect("there is an epoch").0
     }
 
+    /// The time up to which the history lies before `frontier`. An epoch's streams begin at time 0, but all that is kept of the
+    /// earlier epochs comes before them.
+    pub(crate) fn time_of(&self, frontier: &Frontier) -> u64 {
+        let earlier = self.lineage.iter().filter(|(epoch, _)| epoch.number < frontier.epoch);
+        earlier.filter_map(|(_, cut)| *cut).fold(frontier.time, u64::max)
+    }
+
     /// Whether the epoch's cluster was started from a backup.
     pub async fn went_back(&self) -> Result<bool> {
         Ok(self.stores.went_back(self.epoch().number).await?)

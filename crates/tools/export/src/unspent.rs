@@ -37,6 +37,14 @@ pub struct IdWindow {
 }
 
 impl IdWindow {
+    pub(crate) const ALL: Self = Self { after: 0, expiring_from: 0 };
+
+    /// The IDs from this expiry on, in a ledger with these totals.
+    pub fn expiring_from(expiring_from: u32, totals: &Totals) -> Self {
+        let earliest_s = u64::from(expiring_from).saturating_sub(totals.longest_lifetime.0);
+        Self { after: (earliest_s * 1_000_000).saturating_sub(1), expiring_from }
+    }
+
     pub(crate) fn has(&self, id: &PaymentId, timestamp: u64) -> bool {
         timestamp > self.after && id.expiry().0 >= self.expiring_from
     }
@@ -73,6 +81,8 @@ struct Runs {
     start: Outline,
     /// Those of the slice's IDs that are later than its manifest.
     ids: Vec<AcceptedId>,
+    /// How many payments those were chosen from.
+    candidates: u64,
     totals: Totals,
     _scratch: TempDir,
 }
@@ -140,27 +150,33 @@ impl Unspent {
         Ok(coins.tally())
     }
 
-    /// Visits the IDs of the slice's window that lie in `range`, in no order.
-    pub async fn visit_ids(&self, range: IdRange, mut visit: impl FnMut(AcceptedId)) -> Result<()> {
+    /// Visits the IDs of the slice's window that lie in `range`, in no order. Returns how many of the payments that are late
+    /// enough for the window it has read. The others of the slice are [`Self::sorted_candidates`].
+    pub async fn visit_ids(&self, range: IdRange, mut visit: impl FnMut(AcceptedId)) -> Result<u64> {
         let (runs, Request { source, slice, .. }) = (self.state.lock().await.0.clone(), &*self.request);
-        let Some(window) = slice.window else { return Ok(()) };
+        let Some(window) = slice.window else { return Ok(0) };
         runs.ids.iter().filter(|it| range.contains(&it.id)).copied().for_each(&mut visit);
-        let exported_until = runs.start.base.as_ref().map_or(0, |it| it.frontier.time);
-        let mut fault = None;
-        let decode = |Accepted { id, serial, timestamp, signed }| match window
-            .has(&id, timestamp)
-            .then(|| SignedPayment::decode(signed))
-        {
-            Some(Ok(it)) if it.id() == id => {
-                visit(AcceptedId { id, serial, outputs: it.payment().output_count() })
+        let exported_until = runs.start.base.as_ref().map_or(0, |it| source.time_of(&it.frontier));
+        let (mut fault, mut candidates) = (None, 0);
+        let decode = |Accepted { id, serial, timestamp, signed }| {
+            candidates += 1;
+            match window.has(&id, timestamp).then(|| SignedPayment::decode(signed)) {
+                Some(Ok(it)) if it.id() == id => {
+                    visit(AcceptedId { id, serial, outputs: it.payment().output_count() })
+                }
+                Some(_) => fault = Some(Violation::Invalid { id, why: "its bytes are not its own".into() }),
+                None => {}
             }
-            Some(_) => fault = Some(Violation::Invalid { id, why: "its bytes are not its own".into() }),
-            None => {}
         };
         if window.after < exported_until {
             source.visit_payments(range, window.after + 1..=exported_until, decode).await?;
         }
-        fault.map_or(Ok(()), |it| Err(it.into()))
+        fault.map_or(Ok(candidates), |it| Err(it.into()))
+    }
+
+    /// How many of the slice's payments since the manifest are late enough for its window.
+    pub(crate) async fn sorted_candidates(&self) -> u64 {
+        self.state.lock().await.0.candidates
     }
 
     /// Checks that no payment after the time spends a coin that any other has spent. Its parent may not be archived yet, so
@@ -252,12 +268,13 @@ impl Request {
             Sorter { window, ..Sorter::new(source, step.clone(), sink, rows) }
         };
 
-        let (mut reached, mut ids) = (start.clone(), Vec::new());
+        let (mut reached, mut ids, mut candidates) = (start.clone(), Vec::new(), 0);
         let spends = std::mem::take(&mut reached.end.changes);
         for step in &start.steps {
             for share in sort(sorter(step, Rows::MadeIn(ranges.clone()))).await? {
                 reached.end.changes.extend(share.runs);
                 ids.extend(share.ids);
+                candidates += share.candidates;
             }
         }
         while let Some(step) = reached.next_step(source, time) {
@@ -267,6 +284,7 @@ impl Request {
             }
             let mut shares = sort(sorter).await?;
             shares.iter_mut().for_each(|share| ids.append(&mut share.ids));
+            candidates += shares.iter().map(|it| it.candidates).sum::<u64>();
             step.apply(&mut reached.end, shares);
             reached.steps.push(step);
         }
@@ -284,7 +302,7 @@ impl Request {
         runs.extend(tail.changes.into_iter().map(|run| (scratch.clone(), run)));
         let later = Vec::from_iter(later.changes.into_iter().map(|run| (scratch.clone(), run)));
         let (runs, later) = (merge_down(runs, &sink, ranges).await?, merge_down(later, &sink, ranges).await?);
-        Ok(Runs { runs, later, start, ids, totals: tail.totals, _scratch: folder })
+        Ok(Runs { runs, later, start, ids, candidates, totals: tail.totals, _scratch: folder })
     }
 }
 

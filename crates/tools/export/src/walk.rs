@@ -84,9 +84,15 @@ pub(crate) async fn has_missed_payments(stores: &Stores, frontier: &Frontier) ->
 /// A time up to which every stream is complete. Each stream is followed to its end, or until it has reached `time` and
 /// this many `segments` have been passed.
 pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments: usize) -> Result<u64> {
+    let ends = ends(stores, from, time, segments).await?;
+    Ok(ends.iter().map(|it| it.watermark).min().unwrap_or(0).max(from.time))
+}
+
+/// Where [`reach`] stops in each stream.
+pub(crate) async fn ends(stores: &Stores, from: &Frontier, time: u64, segments: usize) -> Result<Vec<Place>> {
     let follow = |(number, first): (usize, Place)| async move {
         let stores = &stores.for_stream(number);
-        let (mut waiting, mut lowest) = (vec![first], u64::MAX);
+        let (mut waiting, mut ends) = (vec![first], Vec::new());
         while let Some(place) = waiting.pop() {
             let (mut walk, mut passed) = (Walk::begin(stores, from, place).await?, 0);
             while walk.place.watermark < time || passed < segments {
@@ -95,15 +101,14 @@ pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments:
                 waiting.extend(walk.pass(&header).await?);
                 passed += 1;
             }
-            lowest = lowest.min(walk.place.watermark);
+            ends.push(walk.place);
         }
-        Result::<u64>::Ok(lowest)
+        Result::<_>::Ok(ends)
     };
-    let watermarks: Vec<u64> = stream::iter(from.streams.clone())
+    stream::iter(from.streams.clone())
         .enumerate()
         .map(follow)
         .buffer_unordered(READS_AT_ONCE)
-        .try_collect()
-        .await?;
-    Ok(watermarks.into_iter().min().unwrap_or(0).max(from.time))
+        .try_concat()
+        .await
 }

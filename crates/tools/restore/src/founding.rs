@@ -112,6 +112,7 @@ impl<'a> Founding<'a> {
             time: plan.time,
             begun_at: Some(UNIX_EPOCH.elapsed()?.as_micros() as u64),
             ids_after: plan.ids_after,
+            has_checked_ids: plan.has_checked_ids,
             losses: plan.losses(old),
             cover: Vec::new(),
             cover_signature: None,

@@ -4,21 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use tokio::sync::{Mutex, OnceCell};
 use tollgate_archive::{
-    Accepted, Archive, ArchiveLimits, Error, Finding, Segment, Store, StreamCursor, Tail, Tails, WitnessCopy,
+    Accepted, Archive, ArchiveLimits, Finding, Segment, Store, StreamCursor, Tail, Tails,
 };
-use tollgate_export::{Crew, Limits, Outline, Source, StreamEnd, Worker};
+use tollgate_export::{Crew, Limits, Outline, Source, StreamEnd, Traces, Worker};
 use tollgate_multiraft::LastMarks;
 use tollgate_payment::{LedgerId, Payment, SignedPayment};
 use tollgate_topology::Timestamp;
-use tollgate_witness_rules::Record;
 
 use crate::progress::step;
 use crate::ranges::cover_all;
-
-const STREAMS_AT_ONCE: usize = 32;
 
 pub struct OldEpoch {
     pub(crate) names: Vec<String>,
@@ -33,13 +30,6 @@ pub struct OldEpoch {
     crew: OnceCell<Crew>,
     /// The last that was made. A command needs one several times.
     outline: Mutex<Option<Outline>>,
-}
-
-/// How far the names and the idle marks of a stream show that it has got.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Traces {
-    pub position: u64,
-    pub watermark: u64,
 }
 
 impl OldEpoch {
@@ -94,13 +84,6 @@ impl OldEpoch {
         Ok(marks.into_iter().flatten().next())
     }
 
-    /// The number of the last rotation in the witnesses' copies of their marks.
-    pub(crate) async fn last_witnessed_rotation(&self) -> Result<u32> {
-        let copies = self.stores.iter().map(|it| WitnessCopy::read_all(it, self.ledger(), self.number()));
-        let number = |record| if let Record::Rotation(number) = record { number } else { 0 };
-        Ok(try_join_all(copies).await?.into_iter().flatten().map(number).max().unwrap_or(0))
-    }
-
     /// See [`Archive::last_probe`].
     pub async fn last_probes(&self) -> Result<Vec<Option<std::time::SystemTime>>> {
         Ok(try_join_all(self.archives.iter().map(Archive::last_probe)).await?)
@@ -141,30 +124,10 @@ impl OldEpoch {
         roots.find(|(root, _)| root.range.first == shard).map_or(0, |(_, opening)| opening.carried)
     }
 
-    /// Call it before the streams are read, or an upload in between would look like a gap.
+    /// See [`Source::traces`].
     pub(crate) async fn traces(&self) -> Result<BTreeMap<u32, Traces>> {
-        let look_in = async |archive: &Archive| {
-            let look = async |shard| {
-                let position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1);
-                match archive.idle_mark(shard).await {
-                    Ok(Some(mark)) => Ok((shard, mark.at.position.max(position), mark.watermark)),
-                    Ok(None) | Err(Error::Damaged { .. }) => Ok((shard, position, 0)),
-                    Err(error) => Err(error),
-                }
-            };
-            let shards = stream::iter(archive.stream_names().await?);
-            shards.map(look).buffer_unordered(STREAMS_AT_ONCE).try_collect::<Vec<_>>().await
-        };
-        let (_progress, mut streams) =
-            (step("Finding the end of each stream", ""), BTreeMap::<u32, Traces>::new());
-        for (shard, position, watermark) in try_join_all(self.archives.iter().map(look_in)).await?.concat() {
-            let traces = streams.entry(shard).or_default();
-            *traces = Traces {
-                position: traces.position.max(position),
-                watermark: traces.watermark.max(watermark),
-            };
-        }
-        Ok(streams)
+        let _progress = step("Finding the end of each stream", "");
+        Ok(self.source.traces().await?)
     }
 
     /// Reads the streams that no `attached` one leads to. A new shard may upload to a store before its source has stored the split
@@ -208,10 +171,16 @@ impl OldEpoch {
         Ok(())
     }
 
+    /// Like [`Self::sealed_below`], but also before any file whose shard had forgotten some of its IDs.
+    pub(crate) async fn truly_sealed_below(&self, cut: u64, scratch: &Path) -> Result<u32> {
+        let _progress = step("Checking the sealed IDs", "");
+        let first_false = self.crew(scratch).await?.first_false_seal(cut).await?;
+        Ok(self.sealed_below(cut).await?.min(first_false.unwrap_or(u32::MAX)))
+    }
+
     /// The highest expiry, at or below `cut`, below which every ID is sealed. It lies before any file that is lost, unless the
     /// operator has accepted that loss. A shard seals without gaps, so halving then finds it.
-    pub(crate) async fn sealed_below(&self, cut: u64) -> Result<u32> {
-        let _progress = step("Checking the sealed IDs", "");
+    async fn sealed_below(&self, cut: u64) -> Result<u32> {
         let period = self.period_seconds();
         let (mut low, mut high) =
             (self.source.epoch().ids_from() / period, u32::try_from(Timestamp(cut).seconds())? / period);

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_archive::{Hole, StreamCursor, names};
-use tollgate_export::{IdWindow, LastIssuer, StreamEnd, show_time};
+use tollgate_export::{Gap, IdWindow, LastIssuer, StreamEnd, Traces, show_time};
 use tollgate_payment::{
     ArchivedCounts, Asset, Expiry, Input, Ledger, OrderTally, PaymentId, PublicKey, Rotation,
 };
@@ -17,7 +17,6 @@ use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
 use crate::closure::Survivor;
 use crate::ends::{End, Held};
-use crate::old_epoch::Traces;
 use crate::owed::Undone;
 use crate::progress::step;
 use crate::readings::Unfinished;
@@ -63,6 +62,9 @@ pub struct Plan {
     pub(crate) time: u64,
     pub(crate) ids_from: u32,
     pub(crate) ids_after: u64,
+    /// No sealed file below `ids_from` is in doubt. A plan of 1.2.0 does not know.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_checked_ids: bool,
     /// The number of payments at or below the cut.
     pub(crate) payments: u64,
     /// The number of payments beyond the cut, how many of those only disks or followers had, and how many are kept.
@@ -155,7 +157,7 @@ impl Plan {
             ends.iter().map(|it| complete.max(it.watermark)).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
         let witnessed =
-            ArchivedCounts::from(testimony.last_rotation().max(old.last_witnessed_rotation().await?));
+            ArchivedCounts::from(testimony.last_rotation().max(old.source.witnessed_counts().await?));
         let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
         let orders = old.source.orders(old.source.last_order().await?.max(witnessed.orders)).await?;
@@ -169,15 +171,17 @@ impl Plan {
         let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
 
         let totals = old.outline(cut, scratch).await?.books().totals;
-        let (ids_from, lifetime) = (old.sealed_below(cut).await?, totals.longest_lifetime.0);
+        let ids = IdWindow::expiring_from(old.truly_sealed_below(cut, scratch).await?, &totals);
+        let lifetime = totals.longest_lifetime.0;
         let mut plan = Self {
             ledger: Ledger { id: old.ledger(), issuer: choice.issuer },
             epoch: old.number(),
             old_cluster,
             cut,
             time,
-            ids_from,
-            ids_after: (u64::from(ids_from).saturating_sub(lifetime) * 1_000_000).saturating_sub(1),
+            ids_from: ids.expiring_from,
+            ids_after: ids.after,
+            has_checked_ids: true,
             payments: totals.payments,
             survivors: count,
             unarchived,
@@ -353,20 +357,12 @@ fn check_gaps(
     ends: impl Iterator<Item = StreamCursor>,
     complete: u64,
 ) -> Result<()> {
-    let reached = BTreeMap::from_iter(ends.map(|end| (end.shard(), end.position)));
-    for (shard, traces) in traces {
-        ensure!(
-            *reached.get(shard).unwrap_or(&0) >= traces.position,
-            "the archive has a gap: no store has {}, although later files exist. Put that file back from a copy of \
-             the archive, or give up all that follows with --until {}",
-            match reached.get(shard) {
-                Some(position) => format!("the segment at position {position} of stream {shard:08x}"),
-                None => format!("the split that began stream {shard:08x}"),
-            },
-            show_time(complete)
-        );
-    }
-    Ok(())
+    let Some(gap) = Gap::find(traces, ends) else { return Ok(()) };
+    bail!(
+        "{}. Put that file back from a copy of the archive, or give up all that follows with --until {}",
+        tollgate_export::Error::Gap(gap),
+        show_time(complete)
+    )
 }
 
 /// Nothing is archived or fed before it is marked.

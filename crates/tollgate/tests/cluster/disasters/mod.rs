@@ -2,6 +2,7 @@
 
 mod assets;
 mod before_moves;
+mod chains;
 mod disks;
 mod following;
 mod freezes;
