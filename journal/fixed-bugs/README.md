@@ -206,9 +206,11 @@
 
 - [A plan took itself for another restore](a-plan-was-its-own-rival.md)
 - [Without witnesses, salvage could not use an annex](annex-needs-witnesses.md)
+- [The audit called a sound ledger unbalanced while shards split](audit-amid-splits.md)
 - [The offline audit passed although a shard's whole stream was lost](audit-missed-a-lost-stream.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [`audit` failed on a sound but starved cluster](audit-on-a-starved-cluster.md)
+- [The offline audits passed a lost segment and an outdated store](audits-pass-missing-files.md)
 - [A restore took two servers' buckets of one name for one store](buckets-of-one-name.md)
 - [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
 - [A damaged annex left no trace, so a plan showed no doubt](damaged-annex-leaves-no-trace.md)
@@ -228,7 +230,9 @@
 - [`node rebuild` believed abandoned witnesses against the one that had gone on](rebuild-believes-abandoned-witnesses.md)
 - [`node rebuild` amid a move removed one of two survivors](rebuild-removes-a-survivor.md)
 - [A successful `node rebuild` said that it had failed, and advised a restore](rebuild-reports-a-false-failure.md)
+- [Restarts of the nodes hid a worker that had never read the archive back](restarts-hide-an-absent-worker.md)
 - [`restore found` gave every new store a damaged `watermark`, although an old store had it sound](restore-copies-a-damaged-mark.md)
+- [A second restore forgot acks, so mints were accepted twice and coins spent twice](restore-forgets-ids.md)
 - [After a move of the archive, a restore read the abandoned stores](restore-from-abandoned-stores.md)
 - [The stores that a restore had left behind could found a second cluster](restore-leaves-old-stores-open.md)
 - [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
@@ -242,7 +246,9 @@
 - [A salvaged ack was dropped in silence if a backup had reused its serial](reused-serial-hides-a-salvaged-ack.md)
 - [Salvage refused a whole disk for one file that it could not read](salvage-stops-at-a-bad-file.md)
 - [Salvage without witnesses dropped acks that every disk held](salvage-without-witnesses-drops-acks.md)
+- [After a start from a backup, a restore kept payments and called them lost for good](sealed-files-that-forgot.md)
 - [A second restore passed once the old witnesses were off](second-restore-on-silence.md)
+- [A snapshot of a store allowed a second restore with no flag](snapshot-passes-for-a-store.md)
 - [`--old-cluster-is-stopped` was believed while the whole cluster answered](stopped-is-believed-of-a-running-cluster.md)
 - [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard](unapplied-split-casts-no-vote.md)
