@@ -2,6 +2,12 @@
 
 Testers and reviewers (models) found these, by reading or with scripts of their own. None has been shown by a test that we keep. Each should get a test, and then an entry among the [open bugs](open-bugs/README.md).
 
+## Lost acks
+
+| fault | more |
+| --- | --- |
+| A replica whose log was damaged counts as sound in a salvage without witnesses once it has a snapshot. If the leader's disk is lost before the later entries arrive, both holders have lost those acks, and the plan does not count the shard as `unproved`. | [entry](fixed-bugs/damaged-annex-leaves-no-trace.md#what-cannot-be-seen) |
+
 ## Security
 
 | fault | more |

@@ -140,8 +140,7 @@ fn candidate(shard: SalvagedShard<Tape>) -> Candidate<SalvagedShard<Tape>> {
 }
 
 /// `c` is away while the shard splits. It then fetches the source's snapshot, and hears nothing of the new shard.
-#[test]
-fn a_disk_that_has_skipped_a_split_counts_for_the_new_shard() {
+fn skip_a_split() -> Cluster {
     let mut cluster = Cluster::form_with(3, short_logs());
     cluster.only("ab123", "123");
     cluster.split();
@@ -154,17 +153,18 @@ fn a_disk_that_has_skipped_a_split_counts_for_the_new_shard() {
         cluster.at('c').host.route(SHARD).is_some_and(|it| it.range != IdRange::ALL)
     });
     assert!(!cluster.at('c').disk.drive.borrow().groups().contains(&UPPER));
-    cluster.check_salvage();
+    cluster
 }
 
-/// `c` has no state of the new shard, and has voted for a leader that has stored no entry since.
+#[test]
+fn a_disk_that_has_skipped_a_split_counts_for_the_new_shard() {
+    skip_a_split().check_salvage();
+}
+
+/// `c` then votes for `b`, whose disk is lost before it has sent an entry.
 #[test]
 fn a_disk_that_has_only_a_later_term_counts_for_the_new_shard() {
-    let mut cluster = Cluster::form_with(3, short_logs());
-    cluster.only("ab123", "123");
-    cluster.split();
-    cluster.leave_behind('c');
-    assert!(cluster.commits_within(2.0, UPPER, "x"));
+    let mut cluster = skip_a_split();
     let term = cluster.at('b').host.route(UPPER).unwrap().term;
     cluster.only("bc b123", "");
     cluster.until(|cluster| {
