@@ -24,6 +24,8 @@ Both rules were there because such a disk "cannot be told from an emptied one". 
 A replica that was moved away still casts no vote, but its tombstone proves that the membership which removed it is committed. So the earlier members are not needed then.
 
 We changed the random test first. Without its excuse, the old rule failed seeds 423 and 464 of 500. The new rule passes 0 to 2,499.
+Our first script for the second form passed under the old rule too, since its source had not split, and so voted for the whole range. Both scripts now fail under it.
+On the tester's schedule all 200 acks are kept, also from disks that 1.2.0's nodes wrote.
 
 | option | why not |
 | --- | --- |

@@ -4,7 +4,7 @@ Subject: Restores and audits
 
 - **Outcome:** Fixed.
 - **Test:** `no_ack_is_lost_if_one_surviving_disk_has_an_old_log_and_the_other_an_annex`, `an_annex_saves_its_acks_without_witnesses_too`, `a_restore_goes_on_without_an_unfinished_disk_only_once_its_reading_is_deleted`, `a_disk_that_was_salvaged_before_the_witnesses_were_found_is_salvaged_again`
-- **Cost:** One small file for each run of salvage. While a shard may lack payments, `plan` and `found` read those files, and list the annexes.
+- **Cost:** One small file for each run of salvage. While a shard may lack payments, `plan` and `found` read those files, and list the annexes. Salvage took 0.05 to 0.06 s of processor time for 200 payments and 0.15 to 0.16 s for 12,000, in a less optimized build, against 0.05 and 0.13 to 0.14 s in 1.2.0.
 
 ## How it showed
 

@@ -20,3 +20,10 @@ Only the payments beyond the cut were read from the archive. One at or below the
 Each such payment is now looked for in the archive, by its ID and serial, and the plan refuses if one is not there. That is done in every epoch, since nothing need have noticed the start from the backup.
 
 Reading from the earliest such payment up to the cut would have been simpler. But the disk of a node that died a week ago would then cost a week of the archive, so payments that are over a minute apart get searches of their own.
+
+We timed `plan` three times each way, after salvaging the disk of a node that had died early. The machine was overloaded, and the new build was less optimized. These are seconds of processor time, and no large ledger was tried.
+
+| payments | 1.2.0 | with the fix |
+| --- | --- | --- |
+| 200 | 0.16, 0.16, 0.15 | 0.20, 0.20, 0.22 |
+| 12,000 | 0.22, 0.37, 0.38 | 0.41, 0.30, 0.27 |
