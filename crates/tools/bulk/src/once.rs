@@ -116,6 +116,7 @@ struct Row {
     /// The expiry with which its mint was accepted.
     expiry: Option<Expiry>,
     is_fed: bool,
+    is_in_other_set: bool,
 }
 
 /// A row's owner, amount and copy.
@@ -145,6 +146,7 @@ impl ImportRows {
                 position: position.try_into().context("too many rows")?,
                 expiry: None,
                 is_fed: false,
+                is_in_other_set: false,
             })
         };
         let mut rows: Vec<Row> = outputs.into_iter().enumerate().map(row).collect::<Result<_>>()?;
@@ -183,6 +185,14 @@ impl ImportRows {
     /// The other sets in which any of these rows is minted.
     pub(crate) fn other_sets(&self) -> &HashSet<SetReference> {
         &self.other_sets
+    }
+
+    /// The positions of the rows that another set has minted, and this one has yet to.
+    pub(crate) fn minted_only_elsewhere(&self) -> impl Iterator<Item = usize> {
+        self.rows
+            .iter()
+            .filter(|row| row.is_in_other_set && row.expiry.is_none())
+            .map(|row| row.position as usize)
     }
 
     /// The position and amount of a row of this owner's that is not minted.
@@ -239,7 +249,7 @@ impl ImportRows {
         }
     }
 
-    fn note_mint(&mut self, set: SetReference, output: Output, copy: u64, expiry: Expiry) {
+    pub(crate) fn note_mint(&mut self, set: SetReference, output: Output, copy: u64, expiry: Expiry) {
         let wanted = key(output, copy);
         match (
             self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())),
@@ -250,7 +260,10 @@ impl ImportRows {
                 self.fed += u64::from(!row.is_fed);
                 (row.expiry, row.is_fed) = (Some(expiry), true);
             }
-            (Ok(_), false) => _ = self.other_sets.insert(set),
+            (Ok(at), false) => {
+                self.rows[at].is_in_other_set = true;
+                self.other_sets.insert(set);
+            }
             (Err(_), true) => _ = self.missing.insert(wanted, output),
             (Err(_), false) => {}
         }

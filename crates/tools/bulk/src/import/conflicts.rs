@@ -29,20 +29,26 @@ If this file holds other coins, give it another --set.",
     Ok(())
 }
 
-/// Fails if the set is new, and some of its rows were minted under another spelling of its name.
-pub(super) fn check_name(name: &str, rows: &ImportRows) -> Result<()> {
-    if rows.minted() > 0 {
-        return Ok(());
+/// Fails if a row that is still to be minted may have been, under another spelling of the set's name.
+pub(super) fn check_name(name: &str, rows: &ImportRows, lines: &[usize]) -> Result<()> {
+    let is_new = rows.minted() == 0;
+    if let Some(first) = rows.minted_only_elsewhere().min() {
+        let refusal = |set: &str, other: &str| match is_new {
+            true => format!(
+                "rows of this file were minted in {set}. Give just that name, or for other coins a {other} one"
+            ),
+            false => format!(
+                "rows of this file, such as line {}, were minted in {set}. Take them out, and if they are other coins, import them under a {other} name",
+                lines[first]
+            ),
+        };
+        let earlier = find_spelling(name.trim(), rows.other_sets())
+            .with_context(|| refusal("another set", "shorter"))?;
+        if let Some(earlier) = earlier {
+            bail!(refusal(&format!("the set {earlier:?}"), "different"));
+        }
     }
-    let earlier = find_spelling(name.trim(), rows.other_sets()).context(
-        "rows of this file were minted in another set. Give just that name, or for other coins a shorter one",
-    )?;
-    if let Some(earlier) = earlier {
-        bail!(
-            "rows of this file were minted in the set {earlier:?}. Give just that name, or for other coins a different one"
-        );
-    }
-    ensure!(name == name.trim(), "the set's name begins or ends with a space");
+    ensure!(!is_new || name == name.trim(), "the set's name begins or ends with a space");
     Ok(())
 }
 
@@ -64,4 +70,26 @@ pub(super) fn check_asset(
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Expiry, PublicKey};
+
+    use super::*;
+    use crate::set_name::set_reference;
+
+    #[test]
+    fn a_set_that_has_begun_mints_no_row_of_another_spelling() {
+        let [north, south] = [1, 2].map(|who| Output::new(PublicKey([who; 32]), Amount::new(7).unwrap()));
+        let check = |minted: &[(&str, Output)]| {
+            let mut rows = ImportRows::new("opening", [north, south]).unwrap();
+            minted.iter().for_each(|&(set, row)| rows.note_mint(set_reference(set), row, 0, Expiry(300)));
+            check_name("opening", &rows, &[2, 3])
+        };
+        let said = check(&[("opening", north), ("Opening", south)]).unwrap_err().to_string();
+        assert!(said.contains("line 3, were minted in the set \"Opening\""), "{said}");
+        check(&[("opening", north), ("closing", south)]).unwrap();
+        check(&[("opening", north), ("Opening", north)]).unwrap();
+    }
 }

@@ -154,7 +154,7 @@ impl Args {
                 "the file is still changing"
             );
             conflicts::check_rows(rows, &table.lines, self.format)?;
-            conflicts::check_name(set, rows)
+            conflicts::check_name(set, rows, &table.lines)
         };
         let earlier = Ladder::default().mint_once(&mut minter, &mut rows, approve).await?;
 
