@@ -29,4 +29,4 @@ Of 1.2.0's SDKs, Go and Java fail 6 scripts, TypeScript 8, and Python 9 of the 2
 | TypeScript forgot `after` at each part, and waited for a silent signer for ever. | It keeps the one, and ends the other with its signal. |
 | Rust panicked at a deadline of `Duration::MAX`. | Deadlines are capped at a century. |
 
-**Cost.** A call holds its signed parts until it ends, about 5 MB for 100,000 payees.
+**Cost.** A call holds its signed parts until it ends, about 5 MB for 100,000 payees. A sound call makes the same requests as before. The only timings are from an overloaded machine, with 64 callers, and show no more than that. Python took 7.8 ms of CPU for a transfer, against 7.4 and 8.4 in 1.2.0. TypeScript took 1.5, against 2.4 and 2.6.

@@ -2,6 +2,8 @@
 
 import socket
 import time
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 from test_outcomes import ID, gateway_url
@@ -53,3 +55,18 @@ def test_an_endpoint_that_is_silent_is_left_before_patience_runs_out() -> None:
         endpoints = [f"http://127.0.0.1:{frozen.getsockname()[1]}", healthy]
         with Client(endpoints, token="", deadline_s=30, patience_s=600, in_order=True) as client:
             assert client.status(ID) == Status.NOT_FOUND
+
+
+def test_a_distant_cluster_is_not_taken_for_a_row_of_dead_endpoints() -> None:
+    tried = set()
+
+    def answer_late(number: int, _: Any) -> tuple[int, Any]:
+        tried.add(number)
+        time.sleep(0.6)
+        return NOT_FOUND
+
+    with ExitStack() as stack:
+        urls = [stack.enter_context(gateway_url(partial(answer_late, n))) for n in range(30)]
+        with Client(urls, token="", deadline_s=60, patience_s=30) as client:
+            assert client.status(ID) == Status.NOT_FOUND
+    assert len(tried) < 10

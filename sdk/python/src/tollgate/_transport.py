@@ -31,8 +31,9 @@ _FIRST_PAUSE_S = 0.005
 _LONGEST_PAUSE_S = 0.5
 # An endpoint that has been silent for this long is sent a request that it can answer at once.
 _DOUBT_AFTER_S = 0.1
-# That request may take this long, plus the endpoint's usual latency. It may need a new connection.
-_SIGN_OF_LIFE_WITHIN_S = 0.25
+# That request may take this long, plus the endpoint's usual latency. It may need a new connection. The limit doubles
+# whenever it passes, since the whole cluster may be far away, and each answer cuts it to so many times what that took.
+_SIGN_OF_LIFE_WITHIN_S, _ROUND_TRIPS_FOR_A_SIGN = 0.25, 4
 
 
 class Send(Protocol):
@@ -86,6 +87,7 @@ class _Connections:
     def __init__(self, urls: list[str], links: int, token: str | None, tls: ssl.SSLContext) -> None:
         self.balancer = Balancer(urls, links)
         self.gatherer = Gatherer()
+        self.sign_of_life_s = _SIGN_OF_LIFE_WITHIN_S
         self.liveness = {url: _Liveness() for url in urls}
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
@@ -149,6 +151,10 @@ class Transport:
                 pause_s = self._recover(peer, failed_try, failures)
             else:
                 self._balancer.note_answer(peer, sent, failures > 0)
+                connections, enough_s = self._connections, _ROUND_TRIPS_FOR_A_SIGN * (time.monotonic() - sent)
+                connections.sign_of_life_s = max(
+                    _SIGN_OF_LIFE_WITHIN_S, min(connections.sign_of_life_s, enough_s)
+                )
                 return result
             finally:
                 self._balancer.release(peer, sent)
@@ -207,14 +213,15 @@ class Transport:
             if time.monotonic() < peer.answered_at + _DOUBT_AFTER_S:
                 return True
             if time.monotonic() >= liveness.checked_at + _DOUBT_AFTER_S:
+                limit_s = self._connections.sign_of_life_s
                 try:
-                    self._connections.http.get(
-                        peer.url + "/v1/ledger", timeout=_SIGN_OF_LIFE_WITHIN_S + peer.latency_s
-                    )
+                    self._connections.http.get(peer.url + "/v1/ledger", timeout=limit_s + peer.latency_s)
                     liveness.is_alive = True
                 except httpx.RequestError as error:
                     # A node that is stopping takes no new connections, and still answers on the old ones.
                     liveness.is_alive = not isinstance(error, httpx.TimeoutException)
+                    if not liveness.is_alive:
+                        self._connections.sign_of_life_s = min(2 * limit_s, self._patience_s)
                 liveness.checked_at = time.monotonic()
             return liveness.is_alive
 
