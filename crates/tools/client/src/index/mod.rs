@@ -145,6 +145,11 @@ impl Index {
         self.get(owner, "balance", &vec![("at", time_us.to_string())]).await
     }
 
+    /// The timestamp of the export from which the index began, or zero.
+    pub(crate) async fn start_us(&self, owner: Address) -> Result<u64, IndexError> {
+        Ok(self.get::<EntryPage>(owner, "payments", &vec![("limit", "1".into())]).await?.start_us.0 as u64)
+    }
+
     /// The owner's payments from this timestamp to the present, with the coins that they spent.
     pub(crate) fn pages_with_spent(
         &self,

@@ -27,7 +27,7 @@ impl Birth {
         files::load(&folder.join(FILE)).unwrap_or_default()
     }
 
-    /// The key has no payment from before this timestamp.
+    /// The key did not exist before this time of the wall clock. Ledger time may lag behind that.
     pub fn earliest_us(&self) -> Option<u64> {
         self.time_us.checked_sub(CLOCK_ERROR.as_micros() as u64)
     }

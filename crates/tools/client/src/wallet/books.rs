@@ -12,6 +12,9 @@ use crate::index::Entry;
 pub(super) struct Books {
     /// Every payment before this timestamp is entered. Entering one of this timestamp again changes nothing.
     pub next_us: u64,
+    /// No payment up to this timestamp is entered, since the index began from an export then.
+    #[serde(default)]
+    pub start_us: u64,
     unspent: BTreeMap<CoinId, Held>,
     head: Option<CoinId>,
 }

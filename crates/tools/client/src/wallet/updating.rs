@@ -94,10 +94,9 @@ impl Wallet {
         loop {
             let extent = match self.read(&index, owner, self.holdings.books.next_us, deadline).await {
                 Err(WalletError::IndexBeganLater) if self.holdings.books.next_us == 0 => {
-                    let born_us = self.birth.earliest_us().ok_or(WalletError::IndexBeganLater)?;
-                    let then = within(deadline, index.balance_at(Address(owner), born_us)).await?;
-                    (then.coins == 0).then_some(()).ok_or(WalletError::IndexBeganLater)?;
-                    self.read(&index, owner, born_us, deadline).await
+                    let start_us = self.start_of_new_key(&index, deadline).await?;
+                    self.holdings.books.start_us = start_us;
+                    self.read(&index, owner, start_us + 1, deadline).await
                 }
                 outcome => outcome,
             };
@@ -122,6 +121,16 @@ impl Wallet {
             }
             in_time(deadline)?;
         }
+    }
+
+    /// Where an index began from an export, if the key was made after that. Its payments may still have timestamps from long
+    /// before it was made, since ledger time lags after an outage.
+    async fn start_of_new_key(&self, index: &Index, deadline: Instant) -> Result<u64, WalletError> {
+        let owner = Address(self.owner());
+        let start_us = within(deadline, index.start_us(owner)).await?;
+        let is_new = self.birth.earliest_us() > Some(start_us)
+            && within(deadline, index.balance_at(owner, start_us)).await?.coins == 0;
+        if is_new { Ok(start_us) } else { Err(WalletError::IndexBeganLater) }
     }
 
     /// An index that began from an export lacks the earlier payments, but has their coins.
@@ -201,6 +210,11 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<Extent, WalletError> {
         let extent = self.catch_up(deadline).await?;
+        if timestamp_us.is_some_and(|it| it <= self.holdings.books.start_us) {
+            // The next index may have the whole feed.
+            self.holdings.books = Books::default();
+            return self.save().and(Err(WalletError::IndexBeganLater));
+        }
         let is_later = |by_us: u64| timestamp_us.is_some_and(|it| it <= by_us);
         while let Some(&(Input { owner, .. }, _)) =
             self.holdings.spent_unseen.iter().find(|it| is_later(it.1))

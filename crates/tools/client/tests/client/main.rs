@@ -2,6 +2,7 @@
 
 mod balance;
 mod calls;
+mod lagging_time;
 mod narrow_link;
 mod old_folders;
 mod outage;
@@ -71,6 +72,8 @@ struct StubLedger {
     is_index_down: bool,
     /// The index began from an export at this timestamp.
     index_start_us: u64,
+    /// Payments have the timestamps that follow this one.
+    offset_us: u64,
     /// How many entries the index has given out.
     entries_read: usize,
     /// A restore may have lost any ID.
@@ -203,7 +206,7 @@ impl Service for StubNode {
 
     fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> tollgate_api::RecordRead {
         let ledger = self.ledger_state.lock();
-        let found = (1..).zip(&ledger.records).find(|(_, it)| it.id() == id);
+        let found = (ledger.offset_us + 1..).zip(&ledger.records).find(|(_, it)| it.id() == id);
         let record =
             found.map(|(timestamp_us, it)| PaymentRecord { signed: it.bytes().clone(), timestamp_us });
         Box::pin(async { record.ok_or(RetryReason::ArchiveUnavailable) })

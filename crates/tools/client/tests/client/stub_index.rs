@@ -70,8 +70,7 @@ async fn answer(
         let coins = Vec::from_iter(own.map(|(coin, it)| json!({ "coin": coin, "amount": it.amount })));
         return Ok(Json(json!({ "coins": coins })));
     }
-    // After an export, payments are dated from two hours later.
-    let offset_us = if ledger.index_start_us == 0 { 0 } else { ledger.index_start_us + 7_200_000_000 };
+    let offset_us = ledger.offset_us;
     if route == "balance" {
         let count = number("at").unwrap().saturating_sub(offset_us) as usize;
         let past = || ledger.records.iter().take(count).map(SignedPayment::payment);
@@ -80,7 +79,7 @@ async fn answer(
         let (balance, coins) = own.fold((0, 0), |(sum, coins), it| (sum + it.amount.get(), coins + 1));
         return Ok(Json(json!({ "balance": balance.to_string(), "coins": coins, "complete_until_us": "0" })));
     }
-    let from_us = number("cursor").or(number("from")).unwrap();
+    let from_us = number("cursor").or(number("from")).unwrap_or(ledger.index_start_us + 1);
     let all = (offset_us + 1..).zip(&ledger.records).filter(|(timestamp_us, _)| *timestamp_us >= from_us);
     let mut own = all.filter_map(|(timestamp_us, it)| entry(owner, timestamp_us, it.payment()));
     let (payments, next) = (Vec::from_iter(own.by_ref().take(2)), own.next());

@@ -157,6 +157,7 @@ async fn an_index_that_began_from_an_export_serves_every_balance_but_only_a_newe
     Wallet::create(folder.path()).unwrap();
     let two_hours_ago = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(7200);
     cluster.0.lock().index_start_us = two_hours_ago.as_micros() as u64;
+    cluster.0.lock().offset_us = two_hours_ago.as_micros() as u64 + 7_200_000_000;
     cluster.give(Wallet::address(folder.path()).unwrap().0, &[10]);
 
     let undated = copy_of(&folder);
