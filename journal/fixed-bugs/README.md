@@ -329,6 +329,7 @@
 ## Assets, issuers and imports
 
 - [A client could delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
+- [A set that had begun minted again the rows of its name in another case](begun-set-ignores-other-spellings.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [After `restore --cover`, an import minted the covered rows again](import-after-a-cover.md)
 - [After a restore, two versions of a file could both be minted](import-beside-a-lost-mint.md)
@@ -355,9 +356,11 @@
 - [Without `--invoice`, a backup received a coin with which an invoice was taken](backup-receives-an-invoices-coin.md)
 - [A backup took a second payment of an invoice](backup-took-a-second-payment.md)
 - [A backup with a receipt in doubt took its invoice again](backup-with-a-receipt-in-doubt.md)
+- [A wallet that was made after a long outage took refunded money](birth-by-the-wall-clock.md)
 - [A second lost payment hid a cover, so a request or a refund was paid again](cover-behind-a-lost-payment.md)
 - [After `restore --cover`, a wallet could repeat a covered payment](cover-forgets-a-reference.md)
 - [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
+- [A distant Python client with many endpoints got no answer](distant-python-client.md)
 - [`wallet balance` said 0 for a busy key that had a million](false-balance-of-a-busy-key.md)
 - [A wallet that was set to have no index could pay a request that a copy had paid](first-mint-without-the-index.md)
 - [A forked Python child hung for good](forked-python-child-hung.md)

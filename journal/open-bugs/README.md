@@ -10,6 +10,7 @@
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
+- [An export that is made while ledger time lags can hide a new wallet's payments](export-while-time-lags.md)
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
 - [Snapshots of every store allow a second restore, if they are newer than the first plan](late-snapshots-of-every-store.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
