@@ -110,10 +110,18 @@ impl Freezes {
         Ok(Some(next).filter(|it| it != self))
     }
 
-    /// Once a later order of its asset has finished, an order is out of turn, since that may have undone it.
+    /// An order is out of turn once a later one may undo it: one that has begun and does so, or any of its asset that has finished,
+    /// since that one's owners are forgotten.
     fn has_taken(&self, order: &FreezeOrder) -> bool {
-        self.unfinished.iter().any(|it| it.order() == order)
-            || self.finished.last.get(&order.asset).is_some_and(|it| it.digest == order.digest())
+        let unfinished = || self.unfinished.iter().map(OrderRecord::order);
+        let undoes = |other: &FreezeOrder| {
+            other.serial > order.serial
+                && other.action != order.action
+                && other.owners.iter().any(|owner| order.names(&(*owner, other.asset)))
+        };
+        let is_known = unfinished().any(|it| it == order)
+            || self.finished.last.get(&order.asset).is_some_and(|it| it.digest == order.digest());
+        is_known && !unfinished().any(undoes)
     }
 
     fn admit(
@@ -222,6 +230,19 @@ mod tests {
             after(&[&first, &[freeze("EUR", 2, 1)], &end(3, 2), &first]),
             Err(OrderError::OutOfTurn(3))
         );
+    }
+
+    #[test]
+    fn an_order_is_no_repeat_once_one_that_undoes_it_has_begun() {
+        let first = [freeze("EUR", 1, 1)];
+        let thaw = |code, serial| {
+            [OrderStep::Begin { signed: order(FreezeAction::Thaw, code, serial, 2), signer: AUTHORITY }]
+        };
+        for ending in [&[][..], &end(1, 1)] {
+            assert_eq!(after(&[&first, ending, &thaw("EUR", 2), &first]), Err(OrderError::OutOfTurn(3)));
+            assert!(after(&[&first, ending, &thaw("USD", 1), &[freeze("EUR", 2, 2)], &first]).is_ok());
+        }
+        assert!(after(&[&first, &thaw("EUR", 2), &thaw("EUR", 2)]).is_ok());
     }
 
     #[test]

@@ -43,7 +43,9 @@ pub enum RotationStep {
 
 #[derive(Debug, Clone, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
 pub enum RotationError {
-    #[error("the next rotation is number {0}; propose it again")]
+    #[error(
+        "another rotation has taken its number or replaced it, as `tollgate issuers` shows: the next rotation is number {0}"
+    )]
     OutOfTurn(u32),
     #[error("the last rotation has yet to finish")]
     Unfinished,
@@ -92,8 +94,11 @@ impl Rotations {
         );
         let has_room = assets.len() <= MAX_ROTATIONS_OF_REGISTERED
             && BTreeSet::from_iter(assets).len() <= MAX_REGISTERED;
+        let present =
+            self.all.iter().map(|it| it.appointment).rfind(|it| it.asset() == new.appointment.asset());
         match () {
-            () if self.all.iter().any(|known| known.appointment == new.appointment) => return Ok(self),
+            // One that has been replaced is no repeat, since its issuer is not in office.
+            () if present == Some(new.appointment) => return Ok(self),
             () if new.appointment.number != next => return Err(RotationError::OutOfTurn(next)),
             () if self.is_unfinished => return Err(RotationError::Unfinished),
             () if self.all.len() == MAX_ROTATIONS => return Err(RotationError::TooMany),
@@ -146,9 +151,18 @@ mod tests {
     }
 
     #[test]
+    fn a_rotation_is_no_repeat_once_it_has_been_replaced() {
+        let first = [begin(1, 1), Date { number: 1, since_us: 5 }, Finish { number: 1 }];
+        assert_eq!(
+            after(&[&first[..], &[begin(2, 2), begin(1, 1)]].concat()),
+            Err(RotationError::OutOfTurn(3))
+        );
+    }
+
+    #[test]
     fn steps_that_come_again_change_nothing() {
         let first = |since_us| [begin(1, 1), Date { number: 1, since_us }, Finish { number: 1 }];
-        let rotations = after(&[&first(5)[..], &first(6), &[begin(2, 2)], &first(7)].concat()).unwrap();
+        let rotations = after(&[&first(5)[..], &first(6), &[begin(2, 2)], &first(7)[1..]].concat()).unwrap();
         assert_eq!(Vec::from_iter(rotations.all.iter().map(|it| it.since_us)), [Some(5), None]);
         assert!(rotations.has_finished(1) && !rotations.has_finished(2));
     }
