@@ -241,7 +241,7 @@ impl Attempt {
         if !self.wants(call) {
             return;
         }
-        match (call, reply, self.stage) {
+        match (call, self.discreet(reply), self.stage) {
             (_, ShardReply::NoOffer, _) if planted(Bug::TrustDrop) => self.let_go(Next::Again(None), world),
             (_, ShardReply::Elsewhere | ShardReply::NoOffer, _) => {}
             // The home answers an Offer only when it has every grant, and may do so before they have all arrived here.
@@ -313,6 +313,19 @@ impl Attempt {
             _ => panic!("{reply:?} is no reply to {call:?}"),
         }
         self.assert_invariants();
+    }
+
+    /// No owner signs a seizure, so its sender may only be guessing who owns a coin. A right guess must fare like a wrong one.
+    #[inline]
+    fn discreet(&self, reply: ShardReply) -> ShardReply {
+        match reply {
+            ShardReply::Refused { input, obstacle: Obstacle::Invalid(RejectReason::WrongAmount) }
+                if self.is_seizure() =>
+            {
+                ShardReply::Refused { input, obstacle: Obstacle::Spent { spender: None } }
+            }
+            reply => reply,
+        }
     }
 
     fn assert_invariants(&self) {

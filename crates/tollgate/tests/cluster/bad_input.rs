@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_client::Error;
 use tollgate_payment::{
-    Amount, Draft, Input, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output, PaymentKind,
-    Placement, PublicKey, RejectReason, SecretKey,
+    Amount, Draft, Input, Issuer, Ledger, LedgerId, MAX_INPUTS, MAX_OUTPUTS, MAX_SIGNED_BYTES, Output,
+    PaymentKind, Placement, PublicKey, RejectReason, SecretKey,
 };
 
-use crate::support::{EXPIRY, TestCluster, new_key, rejection, to};
+use crate::support::{EXPIRY, TestCluster, new_key, rejection, to, with_home};
 
 /// The draft's bytes, whether or not it obeys the rules, and a signature of zeros.
 fn raw(draft: Draft) -> Vec<u8> {
@@ -117,6 +117,26 @@ async fn a_false_statement_about_a_coin_is_rejected_wherever_the_coin_lies() {
 
     cluster.assert_spendable(&[honest, coin]).await;
     assert_eq!(cluster.audit().await.unspent, 20);
+}
+
+#[tokio::test]
+async fn a_forged_seizure_does_not_show_who_owns_a_coin() {
+    let cluster = TestCluster::start().await;
+    let (shards, mallory) = (cluster.shards().await, new_key());
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    for (owner, home) in [coin.owner, new_key().public()].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let guess = Input { owner, amount: Amount::new(1).unwrap(), ..coin };
+        let seizure = with_home(&shards[home], Draft::seize(vec![guess], vec![to(&mallory, 1)]));
+        let forged =
+            Issuer::from(&mallory).propose(cluster.ledger, seizure.seal().unwrap()).finish().unwrap();
+        let answer = cluster.via(0).with_deadline(Duration::from_secs(5)).submit(&forged).await;
+        match answer {
+            // Its home has found the signer wrong before the coin's shard has answered.
+            Err(Error::InDoubt(_)) if home == 1 => {}
+            answer => assert_eq!(rejection(answer), (RejectReason::SpentOrMissing, Some(0))),
+        }
+    }
+    cluster.assert_spendable(&[coin]).await;
 }
 
 #[tokio::test]
