@@ -131,6 +131,57 @@ def test_an_address_links_to_its_payments_and_those_to_their_coins(page: Page, c
     expect(found).to_contain_text(f"{payer.address}balance{coin.amount - 1250:,}")
 
 
+def register(cluster: Cluster, code: str) -> None:
+    """The ledger's issuer mints it too."""
+    owner, environment = cluster.issuer.address, {"TOLLGATE_ENDPOINTS": ",".join(cluster.endpoints)}
+    for words in [
+        f"register {code} --decimals 2 --issuer {owner} --recovery {owner} --out it.json",
+        f"sign it.json --key {cluster.admin / 'issuer.key'}",
+        "submit it.json",
+    ]:
+        subprocess.run([BINARY, "proposal", *words.split()], cwd=cluster.folder, env=environment, check=True)
+
+
+def test_every_amount_is_shown_in_its_own_asset(page: Page) -> None:
+    with up() as cluster, cluster.client() as client:
+        register(cluster, "EUR")
+        bob = SecretKey.generate()
+        (own,), mint = cluster.mint(bob, 5400), Payment.mint([Output(ALICE.public, 8000, "EUR")])
+        client.submit(mint.sign(client.ledger, cluster.issuer))
+        outputs = [
+            Output(bob.public, 5000, "EUR"),
+            Output(ALICE.public, 5400),
+            Output(ALICE.public, 3000, "EUR"),
+        ]
+        exchange = Payment.transfer([*mint.coins, own], outputs)
+        client.submit(exchange.sign(client.ledger, ALICE, bob))
+        with Index(cluster.index_url) as index:
+            assert index.balance(bob.address, asset="EUR") == 5000
+        page.goto(cluster.endpoints[0])
+        found, euros = page.locator("#found"), exchange.coins[0]
+
+        def look_up(sought: object, *shown: str) -> None:
+            page.get_by_label("Address, payment or coin ID").fill(str(sought))
+            page.keyboard.press("Enter")
+            for text in shown:
+                expect(found).to_contain_text(text)
+
+        look_up(exchange.id, f"{mint.coins[0].id}8,000 EUR", f"{own.id}5,400{bob.public[:16]}", "3,000 EUR")
+        found.get_by_role("link", name=str(euros.id)).click()
+        expect(found).to_contain_text("statusunspentamount5,000 EUR")
+        look_up(f"{euros.id} {euros.owner} 5001", "statusspent or missing")
+        look_up(f"{euros.id} {euros.owner} 5000", "statusunspentamount5,000 EUR")
+        look_up(mint.coins[0].id, "statusspent or missing")
+        look_up(exchange.coins[2].id, "statusunspentamount3,000 EUR")
+        look_up(ALICE.address, "in the founding asset5,400, in 1 coin", "in EUR3,000 EUR, in 1 coin")
+        expect(found.locator(".payments").last).to_contain_text(re.compile(r"-5,000 EUR.*\+8,000 EUR"))
+        look_up(SecretKey.generate().address, "balance0, in 0 coinslatest paymentsnone")
+
+        page.get_by_role("button", name="Money supply").click()
+        expect(found).to_contain_text("the founding asset5,400 in circulation")
+        expect(found).to_contain_text("EUR8,000 EUR in circulation")
+
+
 def test_the_header_says_whether_the_index_is_current(page: Page, cluster: Cluster) -> None:
     open_as_admin(page, cluster)
     expect(page.locator("#index")).to_have_text("Index: current")

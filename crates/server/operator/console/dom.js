@@ -32,6 +32,7 @@ export function resize(parent, length, create) {
 export const sum = (items, figure) => items.reduce((total, item) => total + figure(item), 0);
 
 export const whole = new Intl.NumberFormat("en").format;
+export const money = (amount, asset) => `${whole(BigInt(amount))} ${asset ?? ""}`.trimEnd();
 export const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const millis = (ms) => (ms === null ? "–" : `${ms < 10 ? +ms.toFixed(1) : whole(Math.round(ms))} ms`);
 export const words = (code) => code.replaceAll("_", " ");

@@ -1,7 +1,7 @@
 // Looking up a payment, a coin or an address. Each answer links to the others.
 
 import { get, getFromIndex } from "./api.js";
-import { $, counted, facts, make, whole, words } from "./dom.js";
+import { $, counted, facts, make, money, words } from "./dom.js";
 import { shardName } from "./maps.js";
 import { decode } from "./payment.js";
 
@@ -32,7 +32,7 @@ export async function show(finding, title = "Look-up") {
 async function find(id, owner, amount) {
   if (id.startsWith("toll1")) return findOwner(id);
   if (!ID.test(id)) throw new Error(HINT);
-  return id.includes(":") ? findCoin(id, owner, amount) : findPayment(id);
+  return id.includes(":") ? findStatedCoin(id, owner, amount) : findPayment(id);
 }
 
 async function findPayment(id) {
@@ -40,9 +40,9 @@ async function findPayment(id) {
   const found = { payment: make("code", id), status: showStatus(status), ...home(id) };
   if (!encoded) return found;
   const { kind, reference, inputs, outputs } = decode(id, encoded);
-  const row = ({ coin, owner, amount }) => [
-    link(coin, () => findCoin(coin, owner, amount)),
-    whole(amount),
+  const row = ({ coin, owner, amount, asset }) => [
+    link(coin, () => findCoin(coin, { owner, amount, asset })),
+    money(amount, asset),
     link(owner, () => findOwner(owner), `${owner.slice(0, 16)}…`),
   ];
   return {
@@ -55,15 +55,25 @@ async function findPayment(id) {
   };
 }
 
-/** With the owner and the amount, the node need not read the parent. */
-async function findCoin(id, statedOwner, statedAmount) {
-  const query = statedAmount ? `?${new URLSearchParams({ owner: statedOwner, amount: statedAmount })}` : "";
-  const { status, owner, amount } = await get(`/v1/coins/${id}${query}`);
+/** A shard finds a coin only by its true asset, which the parent has. */
+async function findStatedCoin(id, owner, amount) {
+  const stated = amount && { owner, amount };
+  if (stated && (await get("/v1/ledger")).assets.length === 1) return findCoin(id, stated);
+  const [parent, index] = id.split(":");
+  const { encoded } = await get(`/v1/payments/${parent}/record`);
+  const made = encoded && decode(parent, encoded).outputs[Number(index)];
+  return findCoin(id, made && { ...made, ...stated });
+}
+
+/** With what the coin is `said` to be, the node need not read the parent. */
+async function findCoin(id, said) {
+  const query = said ? new URLSearchParams({ owner: said.owner, amount: said.amount, ...inAsset(said.asset) }) : "";
+  const { status, owner, amount, asset } = await get(`/v1/coins/${id}?${query}`);
   const [parent] = id.split(":");
   return {
     coin: make("code", id),
     status: showStatus(status),
-    ...(owner && { amount: whole(BigInt(amount)), owner: link(owner, () => findOwner(owner)) }),
+    ...(owner && { amount: money(amount, asset), owner: link(owner, () => findOwner(owner)) }),
     "made by": link(parent, () => findPayment(parent)),
     ...home(id),
   };
@@ -72,22 +82,30 @@ async function findCoin(id, statedOwner, statedAmount) {
 /** It takes an address or a key. */
 async function findOwner(sought) {
   const path = `/v1/owners/${encodeURIComponent(sought)}`;
-  const { owner, balance, coins, complete_until, complete_until_us } = await getFromIndex(`${path}/balance`);
-  const to = BigInt(complete_until_us) + 1n;
-  const { payments } = await getFromIndex(`${path}/payments?limit=${PAYMENTS_SHOWN}&to=${to}`);
-  const row = ({ id, time, received, sent, reference, reference_hex }) => [
-    time,
-    link(id, () => findPayment(id)),
-    (BigInt(received) - BigInt(sent)).toLocaleString("en", { signDisplay: "exceptZero" }),
-    reference ?? `hex:${reference_hex}`,
-  ];
-  return {
-    address: make("code", owner),
-    balance: make("b", `${whole(BigInt(balance))}, in ${counted(coins, "coin")}`),
-    "as of": complete_until,
-    "latest payments": table("payments", payments.map(row)),
+  const [{ owner }, { balances, complete_until, complete_until_us }] = await Promise.all([
+    getFromIndex(`${path}/balance`),
+    getFromIndex(`${path}/balances`),
+  ]);
+  const page = { limit: PAYMENTS_SHOWN, to: BigInt(complete_until_us) + 1n };
+  const describe = async ({ asset = "", balance, coins }) => {
+    const { payments } = await getFromIndex(`${path}/payments?${new URLSearchParams({ ...page, ...inAsset(asset) })}`);
+    const row = ({ id, time, received, sent, reference, reference_hex }) => [
+      time,
+      link(id, () => findPayment(id)),
+      (BigInt(received) > BigInt(sent) ? "+" : "") + money(BigInt(received) - BigInt(sent), asset),
+      reference ?? `hex:${reference_hex}`,
+    ];
+    const which = balances.some((it) => it.asset) ? ` in ${asset || "the founding asset"}` : "";
+    return {
+      [`balance${which}`]: make("b", `${money(balance, asset)}, in ${counted(coins, "coin")}`),
+      [`latest payments${which}`]: table("payments", payments.map(row)),
+    };
   };
+  const held = await Promise.all((balances.length > 0 ? balances : [{ balance: 0, coins: 0 }]).map(describe));
+  return Object.assign({ address: make("code", owner) }, ...held, { "as of": complete_until });
 }
+
+const inAsset = (asset) => (asset ? { asset } : {});
 
 const showStatus = (status) => make("b", status === "not_found" ? "not found, so far" : words(status));
 
