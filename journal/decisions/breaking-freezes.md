@@ -35,7 +35,6 @@ A call that is told `frozen` or `not_frozen` now gives up its place, and retries
 
 - **A frozen payer's transfer seldom ends with the code `frozen`.** Its payment expires within 30 s, so the last answer is `expired`. Python said that 300 times of 300, and Java named the freeze 11 times of 100. The doubt itself is right. [Fixed since.](../fixed-bugs/sdk-pays-a-part-again.md)
 - An index that offers the same part of a payout in answer after answer gets it paid each time. Callers [take its word](../../docs/transfers.md#checking-a-body) that a key has not paid. A memory within one call would not help, since the caller repeats the call. [A call now has one all the same.](../fixed-bugs/sdk-pays-a-part-again.md)
-- `freezes ADDRESS --asset CODE` says "not frozen" of a code that is not registered, so a typing mistake looks like an answer.
 - In a ledger whose founding asset has an authority, a registration in the first seconds is refused with "the last rotation has yet to finish".
 - Java refuses an endpoint with `#zone`, and throws `ArithmeticException` for a timeout of centuries.
 

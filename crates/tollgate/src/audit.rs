@@ -16,7 +16,8 @@ use tollgate_export::{
 use tollgate_payment::{Asset, Ledger, LedgerId, PublicKey, Sums};
 use tollgate_process::LogFormat;
 
-use crate::operate::{connect, print_json};
+use crate::endpoints::Endpoints;
+use crate::operate::print_json;
 use crate::stores::{self, StoreArgs, WorkersArg};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -71,7 +72,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn of_cluster(args: &Args) -> Result<()> {
-    let (mut audit, is_under_load) = look(&connect(&args.connect).await?, args.wait).await?;
+    let (mut audit, is_under_load) =
+        Endpoints::of(&args.connect)?.ask(async |admin| look(admin, args.wait).await).await?;
     let mut books = None;
     if is_under_load {
         match books_at_watermark(args).await {

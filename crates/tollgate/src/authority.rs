@@ -14,8 +14,8 @@ use tollgate_client::{ConnectArgs, Endpoint};
 use tollgate_node::config::NodeConfig;
 use tollgate_pki::{AUTHORITY_FILE, Authority, Replacement, Stage, trusted_in};
 
+use crate::endpoints::Endpoints;
 use crate::folders::{self, AuthorityArgs, NODE_SETTINGS};
-use crate::operate::connect;
 
 /// A process reads its files every second.
 const TAKEN_UP_WITHIN: Duration = Duration::from_secs(5);
@@ -127,7 +127,12 @@ struct Members<'a> {
 impl<'a> Members<'a> {
     async fn find(args: &'a Args) -> Result<Self> {
         let trusted = trusted_in(&args.authority.admin_dir).context("--admin-dir is not a cluster's")?;
-        let called = connect(&args.connect).await?.roll_call().await?;
+        // A roll call goes by the node's own view, which may lack a member that has joined lately.
+        let call_all = async |admin: &Admin| {
+            admin.catch_up().await?;
+            admin.roll_call().await
+        };
+        let called = Endpoints::of(&args.connect)?.ask(call_all).await?;
         let names = BTreeSet::from_iter(called.offers().map(|(name, _)| name));
         for name in &args.without {
             ensure!(names.contains(name.as_str()), "the cluster has no node or witness {name}");

@@ -6,14 +6,15 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use tollgate_admin::{CredentialInfo, Scope, Signer};
+use tollgate_admin::{Admin, CredentialInfo, Scope, Signer};
 use tollgate_client::ConnectArgs;
 use tollgate_client::wallet::{create_key, read_seed};
 use tollgate_directory::Credential;
 use tollgate_node::{Audience, Claims, MAX_SIGNED_LIFE_S, MAX_SIGNED_OWNERS, check_name};
 use tollgate_payment::{Address, LedgerId, PublicKey};
 
-use crate::operate::{connect, print_json};
+use crate::endpoints::Endpoints;
+use crate::operate::print_json;
 use crate::status::print_table;
 
 /// Issue, list and revoke the tokens of clients and admins
@@ -122,7 +123,7 @@ pub async fn run(command: CredentialCommand) -> Result<()> {
     match command {
         CredentialCommand::Issue { rights, json, to } => {
             let wanted = rights.into_info()?;
-            let issued = connect(&to).await?.issue(&wanted).await?;
+            let issued = Endpoints::of(&to)?.change_once(async |admin| admin.issue(&wanted).await).await?;
             if json {
                 return print_json(&issued);
             }
@@ -132,7 +133,7 @@ pub async fn run(command: CredentialCommand) -> Result<()> {
         CredentialCommand::NewKey { file } => println!("{}", create_key(&file)?.public()),
         CredentialCommand::Register { rights, key, to } => {
             let signer = Signer { key, credential: rights.into_info()? };
-            connect(&to).await?.register(&signer).await?;
+            Endpoints::of(&to)?.change_once(async |admin| admin.register(&signer).await).await?;
             println!("{} is registered.", signer.credential.name);
         }
         CredentialCommand::Sign { key_file, ledger, owner, scope, valid_for } => {
@@ -148,11 +149,11 @@ pub async fn run(command: CredentialCommand) -> Result<()> {
         }
         CredentialCommand::Revoke { name, to } => {
             check_name(&name)?;
-            connect(&to).await?.revoke(&name).await?;
+            Endpoints::of(&to)?.ask(async |admin| admin.revoke(&name).await).await?;
             println!("{name} is revoked.");
         }
         CredentialCommand::List { json, to } => {
-            let credentials = connect(&to).await?.credentials().await?;
+            let credentials = Endpoints::of(&to)?.ask(Admin::credentials).await?;
             if json {
                 return print_json(&credentials);
             }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tollgate_client::feed::{Accepted, FeedCursor, FeedReader, IdRange, OwnerFilter};
 use tollgate_client::{Client, ConnectArgs, Error};
-use tollgate_payment::{Address, Payee, SignedPayment, owners_in};
+use tollgate_payment::{Address, Payee, PaymentKind, SignedPayment, owners_in};
 
 /// How often the cursor is saved, and progress reported.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -177,6 +177,9 @@ fn describe(accepted: &Accepted, as_json: bool) -> Result<String> {
         let time =
             humantime::format_rfc3339_micros(SystemTime::UNIX_EPOCH + Duration::from_micros(*timestamp));
         let outputs = payment.outputs().map(|it| format!("{} to {}", it.money(), Address(it.owner)));
+        // A redemption's outputs are only its change.
+        let redeemed = payment.issued().filter(|_| payment.kind() == PaymentKind::Redeem);
+        let outputs = redeemed.map(|it| format!("{it} out of the ledger")).into_iter().chain(outputs);
         return Ok(format!("{time}  {id}  {kind:8}  {}", Vec::from_iter(outputs).join(", ")));
     }
     // Amounts are strings, as in the HTTP API, since many JSON readers round large numbers. The founding asset is left out.
@@ -259,7 +262,23 @@ fn parse_range(text: &str) -> Result<IdRange> {
 
 #[cfg(test)]
 mod tests {
-    use super::parse_time;
+    use tollgate_payment::{Amount, Draft, Ledger, LedgerId, Output, PaymentId, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_redemption_is_not_shown_as_its_change() {
+        let key = SecretKey::from_seed(&[1; 32]);
+        let ledger = Ledger { id: LedgerId([1; 16]), issuer: key.public() };
+        let francs =
+            |amount| Output::new(key.public(), Amount::new(amount).unwrap()).of("CHF".parse().unwrap());
+        let draft = Draft::redeem(vec![francs(1250).at(PaymentId([1; 32]).coin(0))], vec![francs(1000)]);
+        let signed = draft.seal().unwrap().sign(&ledger, &[&key]).unwrap();
+        let accepted = Accepted { id: signed.id(), serial: 1, timestamp: 1, signed: signed.bytes().clone() };
+        assert!(
+            describe(&accepted, false).unwrap().contains("redeem    250 CHF out of the ledger, 1000 CHF to")
+        );
+    }
 
     #[test]
     fn a_time_is_the_instant_that_it_names_or_is_refused() {

@@ -13,7 +13,7 @@ use tollgate_node::ArchiveLocation;
 use tollgate_topology::IdRange;
 use tollgate_witness_rules::Record;
 
-use crate::operate::ask_first;
+use crate::endpoints::Endpoints;
 use crate::stores::StoreArgs;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -47,8 +47,8 @@ pub async fn run(args: Args) -> Result<()> {
         ensure!(names.contains(lost), "{lost} is none of the stores, which are {}", names.join(" and "));
     }
     // While no shard answers, each request waits for seconds for its token to be confirmed. So it makes only this one.
-    let ask = async |admin: &Admin| admin.clone().with_key_in(&args.stores.admin_dir).witnesses().await;
-    let cluster = ask_first(&args.connect, ask).await?.1?;
+    let cluster =
+        Endpoints::of(&args.connect)?.with_key_in(&args.stores.admin_dir).ask(Admin::witnesses).await?;
     let mut left = Vec::new();
     for (location, name) in locations.into_iter().zip(&names) {
         let opened = open(location.clone(), &cluster).await;

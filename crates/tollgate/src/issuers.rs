@@ -1,11 +1,13 @@
 //! `tollgate issuers`: who could mint when.
 
 use anyhow::Result;
+use tollgate_admin::Admin;
 use tollgate_client::ConnectArgs;
 use tollgate_export::show_time;
 use tollgate_payment::{Address, Appointment, Charter, Ledger, Rotation};
 
-use crate::operate::{connect, print_json};
+use crate::endpoints::Endpoints;
+use crate::operate::print_json;
 
 /// List the ledger's assets and their issuers, past and present. `tollgate proposal` registers and replaces them
 #[derive(clap::Args)]
@@ -18,7 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let issuers = connect(&args.connect).await?.issuers().await?;
+    let issuers = Endpoints::of(&args.connect)?.ask(Admin::issuers).await?;
     if args.json {
         return print_json(&issuers);
     }
@@ -32,12 +34,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 pub fn print(ledger: &Ledger, rotations: &[Rotation]) {
-    let later = rotations.iter().map(|it| {
-        (it.appointment, it.since_us.map_or("a time to come".into(), |it| show_time(it).to_string()))
-    });
-    for (appointment, since) in
-        [(Appointment::founding(ledger), "the founding".to_owned())].into_iter().chain(later)
-    {
+    let since = |time_us| match time_us {
+        // `init` can make the first rotation.
+        Some(0) => "the founding".into(),
+        Some(time_us) => show_time(time_us).to_string(),
+        None => "a time to come".into(),
+    };
+    let later = rotations.iter().map(|it| (it.appointment, since(it.since_us)));
+    for (appointment, since) in [(Appointment::founding(ledger), since(Some(0)))].into_iter().chain(later) {
         println!("{}: from {since}", appointment.number);
         offices(&appointment).lines().for_each(|line| println!("  {line}"));
     }

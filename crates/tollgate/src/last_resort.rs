@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tollgate_admin::Admin;
+use tollgate_admin::{Abandoned, Admin, Statement};
 use tollgate_client::Endpoint;
 use tollgate_pki::Authority;
+
+use crate::endpoints::Endpoints;
 
 const ADMIN_DIR_VARIABLE: &str = "TOLLGATE_ADMIN_DIR";
 const USUAL_ADMIN_DIR: &str = "admin";
@@ -24,10 +26,14 @@ pub struct ProofArgs {
 }
 
 impl ProofArgs {
-    /// `None` if the node wants no proof.
-    pub async fn authority_for(&self, admin: &Admin) -> Result<Option<Authority>> {
+    /// Makes the statement, and signs it if the node wants a proof.
+    pub async fn declare(&self, endpoints: &mut Endpoints, statement: &impl Statement) -> Result<Abandoned> {
         let load =
             |_| Authority::load(&self.admin_dir).context("this needs the cluster's ca.key in --admin-dir");
-        admin.challenge().await?.map(load).transpose()
+        let declare = async |admin: &Admin| {
+            let authority = admin.challenge().await?.map(load).transpose()?;
+            anyhow::Ok(admin.declare(statement, authority.as_ref()).await?)
+        };
+        endpoints.ask(declare).await
     }
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod authority;
 mod credential;
+mod endpoints;
 mod export;
 mod feed;
 mod folders;

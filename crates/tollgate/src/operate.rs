@@ -4,60 +4,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStats, NodeStatus, Settings};
+use tollgate_admin::{Admin, ClusterStatus, NodeState, NodeStats, NodeStatus, Settings};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use tollgate_topology::NodeId;
 use toml::Table;
 
+use crate::endpoints::{Endpoints, may_pass, refusal_code};
+
+const STATS_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A command stops watching once none of its endpoints has answered for this long.
 const WATCH_PATIENCE: Duration = Duration::from_secs(120);
-
-/// One for each endpoint.
-pub fn admins(args: &ConnectArgs) -> Result<Vec<Admin>> {
-    args.endpoints()?.into_iter().map(crate::last_resort::admin).collect()
-}
-
-/// The first of the endpoints that answers at all.
-pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
-    Ok(ask_first(args, async |admin| admin.stats().await).await?.0)
-}
-
-/// Makes the first request at one endpoint after another, and returns the node that has answered, with its answer.
-pub async fn ask_first<T>(
-    args: &ConnectArgs,
-    ask: impl AsyncFn(&Admin) -> Result<T, Error>,
-) -> Result<(Admin, Result<T, Error>)> {
-    let (mut unreachable, mut starting) = (None, None);
-    for admin in admins(args)? {
-        match ask(&admin).await {
-            Err(Error::Unreachable(error)) => unreachable = Some(error),
-            answer if matches!(&answer, Err(Error::Refused { code, .. }) if code == "starting") => {
-                starting = Some((admin, answer))
-            }
-            answer => return Ok((admin, answer)),
-        }
-    }
-    if let Some(refusal) = starting {
-        return Ok(refusal);
-    }
-    Err(unreachable.context("there is no endpoint")?).context(
-        "cannot reach the cluster; start one with `tollgate up`, or give --endpoints \
-         (for a secure one, with https and --ca)",
-    )
-}
-
-/// Prefers a working node other than this one, which could not see its own removal through.
-async fn connect_beside(args: &ConnectArgs, node: &str) -> Result<Admin> {
-    for admin in admins(args)? {
-        let is_other = |it: NodeStats| it.name != node && node.trim_start_matches('n') != it.id.to_string();
-        if admin.stats().await.is_ok_and(is_other) {
-            return Ok(admin);
-        }
-    }
-    connect(args).await
-}
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     println!("{}", serde_json::to_string(value)?);
@@ -85,31 +43,28 @@ pub struct DrainArgs {
 }
 
 pub async fn drain(DrainArgs { no_wait, target: NodeArgs { node, connect: to } }: DrainArgs) -> Result<()> {
-    let admin = connect(&to).await?;
-    admin.drain(&node).await?;
+    let mut endpoints = Endpoints::of(&to)?;
+    endpoints.ask(async |admin| admin.drain(&node).await).await?;
     println!("Draining {node}. It goes on without this command.");
-    if no_wait { Ok(()) } else { watch_drain(&to, &node).await }
+    if no_wait { Ok(()) } else { watch_drain(&mut endpoints, &node).await }
 }
 
 /// Prints what `progress` makes of the cluster's status whenever that changes, until it returns `None`.
 pub async fn watch(
-    admins: Vec<Admin>,
+    endpoints: &mut Endpoints,
     what: &str,
     mut progress: impl FnMut(ClusterStatus) -> Result<Option<String>>,
 ) -> Result<()> {
-    let (mut asked, mut heard_at, mut shown) = (0, Instant::now(), String::new());
+    let (mut heard_at, mut shown) = (Instant::now(), String::new());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let status = match admins[asked % admins.len()].status().await {
-            Err(error @ Error::Unreachable(_)) if heard_at.elapsed() > WATCH_PATIENCE => {
-                return Err(error)
-                    .context(format!("cannot reach the cluster to watch the {what}, which goes on"));
-            }
-            Err(error @ (Error::Unreachable(_) | Error::Refused { retry: true, .. })) => {
-                if matches!(error, Error::Refused { .. }) {
+        let status = match endpoints.ask(Admin::status).await {
+            Err(error) if may_pass(&error) => {
+                if refusal_code(&error).is_some() {
                     heard_at = Instant::now();
+                } else if heard_at.elapsed() > WATCH_PATIENCE {
+                    return Err(error.context(format!("cannot watch the {what}, which goes on")));
                 }
-                asked += 1;
                 continue;
             }
             status => status?,
@@ -123,7 +78,7 @@ pub async fn watch(
     }
 }
 
-async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
+async fn watch_drain(endpoints: &mut Endpoints, node: &str) -> Result<()> {
     let (mut id, mut is_up) = (None, true);
     let progress = |status: ClusterStatus| {
         id = id.or_else(|| find_drained(&status.nodes, node));
@@ -141,7 +96,7 @@ async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
         is_up = found.up;
         Ok((found.state != NodeState::Drained).then(|| format!("{} replicas left{why}", found.replicas)))
     };
-    watch(admins(to)?, "drain", progress).await?;
+    watch(endpoints, "drain", progress).await?;
     let state = if is_up { "is empty. Switch it off" } else { "is down, and no shard counts on it" };
     println!("{node} {state}; to forget it for good: tollgate node remove {node}");
     Ok(())
@@ -155,7 +110,7 @@ fn find_drained(nodes: &[NodeStatus], name: &str) -> Option<NodeId> {
 }
 
 pub async fn undrain(args: NodeArgs) -> Result<()> {
-    connect(&args.connect).await?.undrain(&args.node).await?;
+    Endpoints::of(&args.connect)?.ask(async |admin| admin.undrain(&args.node).await).await?;
     println!("{} takes work again.", args.node);
     Ok(())
 }
@@ -171,7 +126,12 @@ pub struct RemoveArgs {
 }
 
 pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: RemoveArgs) -> Result<()> {
-    let removed = connect_beside(&to, &node).await?.remove(&node).await?;
+    let mut endpoints = Endpoints::of(&to)?;
+    // The node itself could not see its removal through.
+    let is_other = |it: NodeStats| it.name != node && node.trim_start_matches('n') != it.id.to_string();
+    let is_fit = async |admin: &Admin| admin.is_ready().await && admin.stats().await.is_ok_and(is_other);
+    endpoints.prefer(STATS_WITHIN, is_fit).await;
+    let removed = endpoints.ask(async |admin| admin.remove(&node).await).await?;
     match Vec::from_iter(removed.namesakes.iter().map(|id| format!("n{id}"))).join(", ") {
         others if others.is_empty() => println!("{node} is removed, and its certificate no longer works."),
         others => {
@@ -203,14 +163,18 @@ pub struct ConfigureArgs {
 }
 
 pub async fn configure(args: ConfigureArgs) -> Result<()> {
-    let admin = connect(&args.connect).await?;
-    let before = admin.status().await?.settings;
-    let mut table = Table::try_from(&before)?;
-    args.changes.into_iter().for_each(|change| merge(&mut table, change));
-    let settings: Settings = table.try_into()?;
-    if settings != before {
-        admin.configure(&settings).await?;
-    }
+    let change = async |admin: &Admin| {
+        // A leader that has been deposed still gives a status, and the other settings would go back to what it knew.
+        admin.catch_up().await?;
+        let mut table = Table::try_from(admin.status().await?.settings)?;
+        args.changes.iter().for_each(|change| merge(&mut table, change.clone()));
+        let settings: Settings = table.try_into()?;
+        if !args.changes.is_empty() {
+            admin.configure(&settings).await?;
+        }
+        anyhow::Ok(settings)
+    };
+    let settings = Endpoints::of(&args.connect)?.ask(change).await?;
     if args.json {
         return print_json(&settings);
     }

@@ -6,8 +6,9 @@ use anyhow::{Result, bail};
 use tollgate_admin::{AlarmKind, ClusterStatus, LostNodes, ShardStatus};
 use tollgate_client::ConnectArgs;
 
+use crate::endpoints::Endpoints;
 use crate::last_resort::ProofArgs;
-use crate::operate::{admins, connect, watch};
+use crate::operate::watch;
 
 /// A rebuild is an election and a few entries, and copies nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -28,9 +29,9 @@ pub struct Args {
 }
 
 pub async fn run(Args { nodes, proof, connect: to }: Args) -> Result<()> {
-    let admin = connect(&to).await?;
-    let authority = proof.authority_for(&admin).await?;
-    let silent = admin.declare(&LostNodes { nodes }, authority.as_ref()).await?.silent_nodes;
+    // A shard that has one replica confirms no token.
+    let mut endpoints = Endpoints::of(&to)?.with_key_in(&proof.admin_dir);
+    let silent = proof.declare(&mut endpoints, &LostNodes { nodes }).await?.silent_nodes;
     if !silent.is_empty() {
         println!("No answer came from {}. Start them, or name them too.", silent.join(", "));
     }
@@ -43,9 +44,7 @@ pub async fn run(Args { nodes, proof, connect: to }: Args) -> Result<()> {
             .fold(format!("{left} shards still have no majority"), |text, it| text + "\n  " + &it.message);
         Ok((left > 0).then(|| format!("{left} shards left")))
     };
-    // A shard that has one replica confirms no token.
-    let admins = admins(&to)?.into_iter().map(|it| it.with_key_in(&proof.admin_dir)).collect();
-    match tokio::time::timeout(PATIENCE, watch(admins, "rebuild", progress)).await {
+    match tokio::time::timeout(PATIENCE, watch(&mut endpoints, "rebuild", progress)).await {
         Ok(watched) => watched?,
         Err(_) => {
             bail!("{why}\nIf a survivor lacks an entry, put a lost disk back or run `tollgate restore`")

@@ -8,13 +8,14 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Alarm, AlarmKind, ClusterStatus, Error, MoveStatus, NodeState, NodeStatus, RaiseSchedule, RollCall,
-    ShardStatus, TrafficStatus, WitnessLifecycle, WitnessStatus, ZoneStatus,
+    Admin, Alarm, AlarmKind, ClusterStatus, Error, MoveStatus, NodeState, NodeStatus, RaiseSchedule,
+    RollCall, ShardStatus, TrafficStatus, WitnessLifecycle, WitnessStatus, ZoneStatus,
 };
 use tollgate_client::ConnectArgs;
 use tollgate_topology::{ClusterFormat, NodeId};
 
-use crate::operate::{connect, print_json};
+use crate::endpoints::{Endpoints, refusal_code};
+use crate::operate::print_json;
 
 /// Beyond this many, shards are listed only on request. So are nodes and witnesses, except for a few that need attention.
 const FEW_ROWS: usize = 32;
@@ -49,38 +50,29 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let mut endpoints = Endpoints::of(&args.connect)?;
     if args.one_node {
-        connect(&args.connect)
-            .await?
-            .check_node_restartable()
-            .await
-            .context("do not restart any node now")?;
+        endpoints.ask(Admin::check_node_restartable).await.context("do not restart any node now")?;
         println!("Every replica has caught up. One node may be restarted.");
         return Ok(());
     }
     if args.restartable {
-        connect(&args.connect).await?.check_restartable().await.context("do not restart any node now")?;
+        endpoints.ask(Admin::check_restartable).await.context("do not restart any node now")?;
         println!("Every replica has caught up. One zone may be restarted.");
         return Ok(());
     }
-    let from_directory = async {
-        let admin = connect(&args.connect).await?;
-        anyhow::Ok((admin.status().await, admin))
-    };
-    let (status, admin) = tokio::select! {
-        answer = from_directory => answer?,
+    let status = tokio::select! {
+        answer = endpoints.ask(Admin::status) => answer,
         Some(stall) = find_stall(&args) => return show_without_directory(&args, stall),
     };
     let status = match status {
-        Err(Error::Refused { code, message, .. })
-            if code == "directory_unavailable" || code == "starting" =>
-        {
-            return show_without_directory(&args, ask_endpoints(&args, message).await?);
+        Err(error) if matches!(refusal_code(&error), Some("directory_unavailable" | "starting")) => {
+            return show_without_directory(&args, ask_endpoints(&args, error.to_string()).await?);
         }
         status => status?,
     };
     // A node of an older build has no schedule.
-    let raise = admin.raise_schedule().await.ok();
+    let raise = endpoints.ask(Admin::raise_schedule).await.ok();
     if args.json {
         return print_json(&FullStatus { status, raise });
     }

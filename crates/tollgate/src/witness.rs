@@ -3,17 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tollgate_admin::{AbandonWitnesses, AddWitness, ClusterStatus, WitnessLifecycle};
+use tollgate_admin::{AbandonWitnesses, AddWitness, Admin, ClusterStatus, WitnessLifecycle};
 use tollgate_client::ConnectArgs;
 use tollgate_node::check_name;
 use tollgate_node::config::NodeConfig;
 use tollgate_witness::ClusterId;
 use toml::Value;
 
+use crate::endpoints::Endpoints;
 use crate::folders::{AuthorityArgs, check_vacant, write_node};
 use crate::founders::witness_profile;
 use crate::last_resort::ProofArgs;
-use crate::operate::{admins, connect, watch};
+use crate::operate::watch;
 use crate::settings::SettingFlags;
 
 /// The flags of a node that mean nothing to a witness.
@@ -100,9 +101,10 @@ pub async fn run(command: WitnessCommand) -> Result<()> {
         }
         WitnessCommand::Remove { name, no_wait, connect: to } => {
             check_name(&name)?;
-            connect(&to).await?.remove_witness(&name).await?;
+            let mut endpoints = Endpoints::of(&to)?;
+            endpoints.ask(async |admin| admin.remove_witness(&name).await).await?;
             println!("{name} is leaving. That goes on without this command.");
-            if no_wait { Ok(()) } else { watch_removal(&to, &name).await }
+            if no_wait { Ok(()) } else { watch_removal(&mut endpoints, &name).await }
         }
     }
 }
@@ -119,15 +121,16 @@ async fn add(new: NewWitness, replaces: Option<String>) -> Result<()> {
         "name its --host"
     );
 
-    let admin = connect(&new.connect).await?;
-    let known = admin.witnesses().await?;
+    let mut endpoints = Endpoints::of(&new.connect)?;
+    let known = endpoints.ask(Admin::witnesses).await?;
     let cluster = ClusterId { ledger: known.ledger, epoch: known.epoch };
     config.witness = Some(cluster);
     settings.insert("witness".into(), Value::try_from(cluster)?);
     let credentials = new.authority.issue(&new.name, &config)?;
 
     let witness = witness_profile(&new.name, &config);
-    admin.add_witness(&AddWitness { witness: witness.clone(), replaces }).await?;
+    let request = AddWitness { witness: witness.clone(), replaces };
+    endpoints.ask(async |admin| admin.add_witness(&request).await).await?;
     crate::witness_addresses::note(&new.authority.admin_dir, &witness)?;
     write_node(&folder, &settings, &credentials)?;
     println!("Wrote {}. On its machine, run: tollgate node --config node.toml", folder.display());
@@ -140,8 +143,9 @@ async fn abandon(
     proof: &ProofArgs,
     to: &ConnectArgs,
 ) -> Result<()> {
-    let (admin, names) = (connect(to).await?.with_key_in(&proof.admin_dir), statement.witnesses.join(", "));
-    for witness in admin.witnesses().await?.witnesses {
+    let (mut endpoints, names) =
+        (Endpoints::of(to)?.with_key_in(&proof.admin_dir), statement.witnesses.join(", "));
+    for witness in endpoints.ask(Admin::witnesses).await?.witnesses {
         match witness.process {
             Some(process) => println!("{} has been running for {} s", witness.profile.name, process.uptime_s),
             None => println!("{} is down: {}", witness.profile.name, witness.trouble.unwrap_or_default()),
@@ -152,8 +156,7 @@ async fn abandon(
         is_confirmed,
         "nothing was done. Add --yes only if {ended}no running witness's disk was ever restored or copied"
     );
-    let authority = proof.authority_for(&admin).await?;
-    let silent = admin.declare(&statement, authority.as_ref()).await?.silent_nodes;
+    let silent = proof.declare(&mut endpoints, &statement).await?.silent_nodes;
     if names.is_empty() {
         println!("Abandoned the witnesses' earlier starts. The groups go on with those that run.");
     } else {
@@ -172,7 +175,7 @@ async fn abandon(
     Ok(())
 }
 
-async fn watch_removal(to: &ConnectArgs, name: &str) -> Result<()> {
+async fn watch_removal(endpoints: &mut Endpoints, name: &str) -> Result<()> {
     let progress = |status: ClusterStatus| {
         let Some(leaver) = status.witnesses.iter().find(|it| it.profile.name == name) else {
             return Ok(None);
@@ -185,8 +188,8 @@ async fn watch_removal(to: &ConnectArgs, name: &str) -> Result<()> {
             groups => format!("{groups} groups left{down}"),
         }))
     };
-    watch(admins(to)?, "removal", progress).await?;
-    connect(to).await?.await_removal(name).await?;
+    watch(endpoints, "removal", progress).await?;
+    endpoints.ask(async |admin| admin.await_removal(name).await).await?;
     println!("{name} is removed, and its certificate no longer works. Switch it off.");
     Ok(())
 }

@@ -56,13 +56,17 @@ pub enum DirectoryCommand {
     RaiseFormat(ClusterFormat),
     /// Like [`Self::Revoke`], but the name stays taken, so that a repeat cannot mean another token. Since format 26.
     BeginRevoke(String),
-    /// Frees the name of the revoked token with this hash. Since format 26.
+    /// Frees the name of the revoked token with this hash. Answered by [`CommandReply::Revoked`]. Since format 26.
     EndRevoke([u8; 32]),
     /// A step in freezing or thawing owners. It may be repeated. Since format 27.
     Freeze(OrderStep),
 }
 
 impl DirectoryCommand {
+    /// Changes nothing, since no token has this hash. But it goes through the log, unlike [`Self::Status`], so a view of the version
+    /// in its answer has all that was decided before it was given. A leader of 1.2.0 answers with no version.
+    pub const BARRIER: Self = Self::EndRevoke([0; 32]);
+
     /// Not for a join, which a certificate authorizes.
     pub fn by_admin(self, token: &str) -> Self {
         Self::ByAdmin { token_sha256: Credential::hash(token), command: Box::new(self) }

@@ -122,11 +122,24 @@ pub async fn order(node: ThisNode, number: Param<u32>) -> Result<Json<OrderRecor
 
 pub async fn owner(
     node: ThisNode,
+    headers: HeaderMap,
     owner: Param<String>,
     asset: QueryParam<InAsset>,
 ) -> Result<Json<OwnerState>> {
     let Address(owner) = Address::parse_or_key(&param(owner)?).map_err(ApiError::bad_request)?;
     let InAsset { asset } = query(asset)?;
+    // An asset is never removed, so only a view that lacks it need be current.
+    let is_known = || {
+        asset.is_founding()
+            || node.view.borrow().rotations.all.iter().any(|it| it.appointment.asset() == asset)
+    };
+    if !is_known() {
+        crate::current_view::catch_up(&node, &headers).await?;
+    }
+    if !is_known() {
+        let why = format!("the asset {asset} is not registered");
+        return Err(ApiError::new(StatusCode::NOT_FOUND, "not_found", why).at_field("asset"));
+    }
     let silent = || unavailable(RetryReason::NoMajority.code(), RetryReason::NoMajority);
     Ok(Json(OwnerState { is_frozen: node.lanes.is_frozen(owner, asset).await.ok_or_else(silent)? }))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tollgate_admin_api::Issuers;
 use tollgate_api::ApiError;
-use tollgate_payment::{InvalidRotation, Rotation};
+use tollgate_payment::{AssetInfo, InvalidRotation, Rotation};
 
 use crate::operator::Operator;
 
@@ -32,6 +32,12 @@ pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
     let Some(earlier) = known.get(..rotation.appointment.number.saturating_sub(1) as usize) else {
         return Err(unfinished("this node has not heard of the rotation before that one"));
     };
+    // A restore that has lost an asset's registration keeps its orders, and only an authority can thaw their owners.
+    let AssetInfo { asset, authority, .. } = rotation.appointment.info();
+    if authority.is_none() && node.view.borrow().freezes.last_finished_serial(asset) > 0 {
+        let why = "the rotation is refused: the ledger has orders that freeze owners of that asset, so it needs a freeze authority";
+        return Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_rotation", why));
+    }
     // Only a new ledger's first rotation comes with its time.
     Rotation { since_us: None, ..rotation.clone() }.check(&node.ledger, earlier).map_err(|why| {
         let is_forged =

@@ -9,6 +9,7 @@ mod authorities;
 mod chart;
 mod coalesce;
 mod console;
+mod current_view;
 mod format;
 mod freezes;
 mod guards;

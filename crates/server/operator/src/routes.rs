@@ -29,7 +29,7 @@ use crate::alarms::names;
 use crate::metrics::Snapshot;
 use crate::operator::Operator;
 use crate::restartable::Restart;
-use crate::{audit, coalesce, console, guards, issuers, restartable, roll_call, witnesses};
+use crate::{audit, coalesce, console, current_view, guards, issuers, restartable, roll_call, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
@@ -46,34 +46,36 @@ pub fn router(node: Arc<Operator>) -> Router {
 
 /// All but the console's files.
 pub fn routes() -> Router<Arc<Operator>> {
-    let leased = from_fn(guards::if_leased);
+    let (leased, current) = (from_fn(guards::if_leased), from_fn(current_view::first));
     let for_viewers = coalesce::route("/v1/admin/roll-call", get(take_roll_call))
         .merge(coalesce::route("/v1/admin/upgrade/schedule", get(raise_schedule)))
         .route("/v1/admin/status", get(status))
         .route(Authorities::PATH, get(async |node: ThisNode| crate::authorities::of(&node.identity)))
         .route("/v1/node/alarms", get(alarms))
         .route("/console/chart", crate::chart::route());
-    let for_admins = Router::new()
-        .route("/v1/admin/challenge", get(challenge))
+    let by_the_view = Router::new()
         .route("/v1/admin/upgrade", post(raise_format))
-        .route("/v1/admin/upgrade/hold", put(hold_format).delete(release_format))
-        .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/issuers", get(list_issuers).post(rotate))
-        .route("/v1/admin/freezes/orders/{number}", get(crate::freezes::order).layer(leased.clone()))
-        .route("/v1/admin/freezes/owners/{owner}", get(crate::freezes::owner).layer(leased.clone()))
         .route("/v1/admin/freezes", get(crate::freezes::summary).post(crate::freezes::submit))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
+        .route("/v1/admin/signers", post(register));
+    let for_admins = by_the_view
+        .route_layer(current.clone())
+        .route("/v1/admin/challenge", get(challenge))
+        .route("/v1/admin/upgrade/hold", put(hold_format).delete(release_format))
+        .route("/v1/admin/audit", get(audit).layer(leased.clone()))
+        .route("/v1/admin/freezes/orders/{number}", get(crate::freezes::order).layer(leased.clone()))
+        .route("/v1/admin/freezes/owners/{owner}", get(crate::freezes::owner).layer(leased.clone()))
         .route(
             "/v1/admin/removals/{name}",
             get(async |node: ThisNode, name| shut_out(&node, &param::<String>(name)?).await),
         )
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
-        .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
+        .route("/v1/admin/credentials", get(credentials).layer(current).layer(leased.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
-        .route("/v1/admin/signers", post(register))
         .route("/v1/node/spans", post(spans).layer(leased));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
@@ -149,7 +151,7 @@ async fn ask_status(node: &Operator, command: DirectoryCommand) -> Result<Cluste
 }
 
 /// Explains in one sentence why the directory may not be answering. [`alarms`] gives more detail.
-fn explain_silence(node: &Operator) -> String {
+pub(crate) fn explain_silence(node: &Operator) -> String {
     let view = node.view.borrow().clone();
     let members = names(&view, view.directory.membership.nodes());
     format!("the directory does not answer; it needs a majority of {members}, and a quorum of its witnesses")
@@ -184,8 +186,8 @@ async fn hold_format(node: ThisNode, headers: HeaderMap) -> Result {
         Err(refusal) => return Err(refused(refusal)),
     }
     // The name may be taken by a hold whose release is unfinished.
-    let mut views = node.view.clone();
-    let is_held = tokio::time::timeout(VIEW_WITHIN, views.wait_for(|view| view.holds_format())).await.is_ok();
+    current_view::catch_up(&node, &headers).await?;
+    let is_held = node.view.borrow().holds_format();
     let message = "the format may not be held. Run `tollgate upgrade --release`, and then hold it again";
     is_held
         .then_some(StatusCode::NO_CONTENT)
@@ -487,7 +489,7 @@ fn admin_name(node: &Operator, headers: &HeaderMap) -> String {
 }
 
 /// Has the directory judge the request's token too, since this node may not have heard of its revocation.
-fn by_admin(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> DirectoryCommand {
+pub(crate) fn by_admin(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> DirectoryCommand {
     if node.tokens.are_required() {
         command.by_admin(bearer_token(headers).unwrap_or_default())
     } else {

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tollgate_admin::{Admin, FreezeSummary};
 use tollgate_client::ConnectArgs;
 use tollgate_export::show_time;
-use tollgate_payment::{Address, Asset, FreezeAction, OrderRecord, show_reference};
+use tollgate_payment::{Address, Appointment, Asset, FreezeAction, OrderRecord, show_reference};
 
-use super::{name_of, owners};
-use crate::operate::{connect, print_json};
+use super::{name_of, owners, unregistered};
+use crate::endpoints::Endpoints;
+use crate::operate::print_json;
 
 const READS_AT_ONCE: usize = 4;
 
@@ -40,19 +41,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (admin, asset) = (connect(&args.connect).await?, args.asset.unwrap_or_default());
+    let (mut endpoints, asset) = (Endpoints::of(&args.connect)?, args.asset.unwrap_or_default());
     if let Some(Address(owner)) = args.owner {
-        let is_frozen = admin.is_frozen(owner, asset).await?;
+        let is_frozen = endpoints.ask(async |admin| admin.is_frozen(owner, asset).await).await?;
         if args.json {
             return print_json(&json!({ "is_frozen": is_frozen }));
         }
         println!("{} in {}", if is_frozen { "frozen" } else { "not frozen" }, name_of(asset));
         return Ok(());
     }
-    let summary = admin.freezes().await?;
+    let summary = endpoints.ask(Admin::freezes).await?;
     if args.owners {
+        let known = endpoints.ask(Admin::issuers).await?;
+        Appointment::latest_of(asset, &known.ledger, &known.rotations)
+            .with_context(|| unregistered(asset))?;
         let mut frozen = BTreeSet::new();
-        read_orders(&admin, &summary, summary.finished)
+        read_orders(&mut endpoints, &summary, summary.finished)
             .await?
             .iter()
             .for_each(|it| it.order().apply_to(&mut frozen));
@@ -64,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
         };
     }
     if args.orders {
-        let records = read_orders(&admin, &summary, summary.finished + summary.unfinished).await?;
+        let records = read_orders(&mut endpoints, &summary, summary.finished + summary.unfinished).await?;
         return if args.json {
             print_json(&records)
         } else {
@@ -85,9 +89,18 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn read_orders(admin: &Admin, summary: &FreezeSummary, last: u32) -> Result<Vec<OrderRecord>> {
-    let numbers = stream::iter((1..=last).filter(|it| !summary.lost.contains(it)));
-    Ok(numbers.map(|number| admin.order(number)).buffered(READS_AT_ONCE).try_collect().await?)
+async fn read_orders(
+    endpoints: &mut Endpoints,
+    summary: &FreezeSummary,
+    last: u32,
+) -> Result<Vec<OrderRecord>> {
+    let read = async |admin: &Admin| {
+        // The summary may be from another node.
+        admin.catch_up().await?;
+        let numbers = stream::iter((1..=last).filter(|it| !summary.lost.contains(it)));
+        numbers.map(|number| admin.order(number)).buffered(READS_AT_ONCE).try_collect().await
+    };
+    endpoints.ask(read).await
 }
 
 fn line(record: &OrderRecord, finished: u32) -> String {

@@ -35,6 +35,10 @@ pub fn name_of(asset: Asset) -> String {
     if asset.is_founding() { "the founding asset".into() } else { asset.to_string() }
 }
 
+pub fn unregistered(asset: Asset) -> String {
+    format!("the asset {asset} is not registered")
+}
+
 pub fn owners(count: usize) -> String {
     format!("{count} owner{}", if count == 1 { "" } else { "s" })
 }

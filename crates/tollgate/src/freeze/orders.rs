@@ -1,5 +1,6 @@
 //! Giving orders to freeze and thaw.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -11,11 +12,9 @@ use tollgate_payment::{
 };
 
 use super::{AuthorityKeys, name_of, owners};
-use crate::operate::connect;
+use crate::endpoints::{Endpoints, may_pass, refusal_code};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// A node hears of a registration well within this.
-const NEWS_WITHIN: Duration = Duration::from_secs(2);
 /// The most owners, with room for the ends of lines and for repeats.
 const MAX_LIST_BYTES: u64 = 128 * MAX_FROZEN as u64;
 
@@ -89,20 +88,21 @@ fn read_list(path: &Path) -> Result<Vec<PublicKey>> {
 
 pub async fn run(action: FreezeAction, args: Args) -> Result<()> {
     let (orders, authority, asset) = (args.targets.orders(action)?, args.keys.read()?, args.targets.asset);
-    let admin = connect(&args.connect).await?;
-    let (mut serial, ledger) = (next_serial(&admin, asset).await?, admin.issuers().await?.ledger.id);
+    let mut endpoints = Endpoints::of(&args.connect)?;
+    let new_deadline = || Instant::now() + Duration::from_secs(args.deadline.into());
+    let mut serial = next_serial(&mut endpoints, asset, new_deadline()).await?;
+    let ledger = endpoints.insist(new_deadline(), Admin::issuers).await?.ledger.id;
     let (total, mut taken) = (orders.iter().map(|it| it.owners.len()).sum(), 0);
     for order in &orders {
-        let (deadline, is_last) =
-            (Instant::now() + Duration::from_secs(args.deadline.into()), taken + order.owners.len() == total);
+        let (deadline, is_last) = (new_deadline(), taken + order.owners.len() == total);
         loop {
             let signed = authority.give(&ledger, FreezeOrder { serial, ..order.clone() });
-            match submit(&args.connect, &signed, is_last, deadline).await {
+            match submit(&mut endpoints, &signed, is_last, deadline).await {
                 Ok(()) => break,
-                // Another command has taken the serial, or this node had not heard of the last order.
-                Err(error) if is_out_of_turn(&error) && Instant::now() < deadline => {
+                // Another command has taken the serial.
+                Err(error) if refusal_code(&error) == Some("out_of_turn") && Instant::now() < deadline => {
                     tokio::time::sleep(RETRY_AFTER).await;
-                    serial = next_serial(&connect(&args.connect).await?, asset).await?;
+                    serial = next_serial(&mut endpoints, asset, deadline).await?;
                 }
                 Err(error) if taken == 0 => return Err(error),
                 Err(error) => {
@@ -128,50 +128,38 @@ pub fn outcome(action: FreezeAction, count: usize, asset: Asset) -> String {
     )
 }
 
-pub async fn next_serial(admin: &Admin, asset: Asset) -> Result<u32> {
-    let deadline = Instant::now() + NEWS_WITHIN;
-    loop {
-        if let Some(&serial) = admin.freezes().await?.next_serials.get(&asset) {
-            return Ok(serial);
-        }
-        ensure!(
-            Instant::now() < deadline,
+pub async fn next_serial(endpoints: &mut Endpoints, asset: Asset, deadline: Instant) -> Result<u32> {
+    let serials = endpoints.insist(deadline, Admin::freezes).await?.next_serials;
+    serials.get(&asset).copied().with_context(|| {
+        format!(
             "{} has no freeze authority, and so can never be frozen, or is not registered",
             name_of(asset)
-        );
-        tokio::time::sleep(RETRY_AFTER).await;
-    }
-}
-
-fn is_out_of_turn(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Refused { code, .. }) if code == "out_of_turn")
+        )
+    })
 }
 
 /// Orders finish in turn, so only the last of several `awaits_end`.
 pub async fn submit(
-    to: &ConnectArgs,
+    endpoints: &mut Endpoints,
     signed: &SignedOrder,
     awaits_end: bool,
     deadline: Instant,
 ) -> Result<()> {
-    let mut may_be_taken = false;
-    loop {
-        let admin = connect(to).await?;
-        match if awaits_end { admin.give_order(signed).await } else { admin.begin_order(signed).await } {
-            Ok(()) => return Ok(()),
-            // To give it again under a new serial could undo a later order.
-            Err(Error::Refused { retry: false, message, .. }) if may_be_taken => {
-                bail!(
-                    "an earlier try may have been carried out, as `tollgate freezes --orders` shows, but now {message}"
-                )
-            }
-            Err(refusal @ Error::Refused { retry: false, .. }) => return Err(refusal.into()),
-            Err(open) if Instant::now() >= deadline => {
-                return Err(open).context("the order has not finished; repeat this command");
-            }
-            Err(Error::Refused { code, .. }) if code == "orders_busy" => {}
-            Err(_) => may_be_taken = true,
+    let may_be_taken = Cell::new(false);
+    let give = async |admin: &Admin| {
+        let answer =
+            if awaits_end { admin.give_order(signed).await } else { admin.begin_order(signed).await };
+        may_be_taken.update(|it| it || answer.as_ref().is_err_and(Error::leaves_doubt));
+        answer
+    };
+    match endpoints.insist(deadline, give).await {
+        Err(open) if may_pass(&open) => Err(open.context("the order has not finished; repeat this command")),
+        // To give it again under a new serial could undo a later order.
+        Err(refusal) if may_be_taken.get() => {
+            bail!(
+                "an earlier try may have been carried out, as `tollgate freezes --orders` shows, but now {refusal}"
+            )
         }
-        tokio::time::sleep(RETRY_AFTER).await;
+        answer => answer,
     }
 }

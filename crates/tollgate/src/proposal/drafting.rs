@@ -1,10 +1,10 @@
 //! The commands that begin a proposal.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_admin::Issuers;
+use tollgate_admin::{Admin, Issuers};
 use tollgate_client::index::{Index, LOCAL_INDEX};
 use tollgate_client::wallet::read_policy;
 use tollgate_client::{Client, ConnectArgs};
@@ -15,8 +15,8 @@ use tollgate_payment::{
 };
 
 use super::file::{ProposalFile, Subject};
-use crate::freeze::{name_of, orders, orders::Targets, seizure::Seizure};
-use crate::operate::connect;
+use crate::endpoints::Endpoints;
+use crate::freeze::{name_of, orders, orders::Targets, seizure::Seizure, unregistered};
 
 #[derive(clap::Subcommand)]
 pub enum Drafting {
@@ -216,14 +216,16 @@ pub async fn run(command: Drafting) -> Result<()> {
         Drafting::Freeze(new) => new.write(FreezeAction::Freeze).await,
         Drafting::Thaw(new) => new.write(FreezeAction::Thaw).await,
         Drafting::Seize { seizure, signed_by, new } => {
-            let mut drafts = seizure.drafts(&new.file.connect, &new.client()?).await?;
-            if drafts.len() > 1 {
+            let client = new.client()?;
+            offices(&client, seizure.asset()).await?;
+            let mut rest = seizure.rest(&new.file.connect, &client).await?;
+            ensure!(!rest.drafts.is_empty(), rest.explain_repeat());
+            if rest.is_partial || rest.drafts.len() > 1 {
                 eprintln!(
-                    "The owner's coins need {} seizures. Once this one is submitted, propose the next.",
-                    drafts.len()
+                    "The owner's coins need several seizures. Once this one is submitted, propose the next in the same words."
                 );
             }
-            new.write(drafts.swap_remove(0), Vec::new(), signed_by).await
+            new.write(rest.drafts.swap_remove(0), Vec::new(), signed_by).await
         }
         Drafting::Register {
             code,
@@ -236,7 +238,7 @@ pub async fn run(command: Drafting) -> Result<()> {
             signed_by,
             new,
         } => {
-            let known = connect(&new.connect).await?.issuers().await?;
+            let known = Endpoints::of(&new.connect)?.ask(Admin::issuers).await?;
             ensure!(!code.is_founding(), "an asset needs a code");
             let is_new = Appointment::latest_of(code, &known.ledger, &known.rotations).is_none();
             ensure!(
@@ -256,7 +258,7 @@ pub async fn run(command: Drafting) -> Result<()> {
             new.write_rotation(&known, appointment, signed_by, "the ledger's issuer")
         }
         Drafting::Rotate { asset, issuer, redeemer, recovery, freeze_authority, signed_by, new } => {
-            let known = connect(&new.connect).await?.issuers().await?;
+            let known = Endpoints::of(&new.connect)?.ask(Admin::issuers).await?;
             let last = Appointment::latest_of(asset, &known.ledger, &known.rotations)
                 .with_context(|| unregistered(asset))?;
             let old @ AssetInfo { decimals, may_seize, .. } = last.info();
@@ -280,8 +282,8 @@ pub async fn run(command: Drafting) -> Result<()> {
     }
 }
 
-fn unregistered(asset: Asset) -> String {
-    format!("the asset {asset} is not registered")
+async fn offices(client: &Client, asset: Asset) -> Result<AssetInfo> {
+    client.assets().await?.into_iter().find(|it| it.asset == asset).with_context(|| unregistered(asset))
 }
 
 fn policy_of(owner: PublicKey, given: Option<Policy>, role: &str) -> Result<Policy> {
@@ -299,11 +301,13 @@ impl Source {
     ) -> Result<(Vec<Input>, Option<Output>)> {
         let (index, owner) =
             (Index::new(new.file.connect.endpoint(&self.index)?)?.of(asset), self.from.owner());
-        index.check_ledger(new.client()?.ledger().await?.id).await?;
+        let client = new.client()?;
+        offices(&client, asset).await?;
+        index.check_ledger(client.ledger().await?.id).await?;
         let coins = index.coins_for(Address(owner), amount).await?;
         let held: u128 = coins.iter().map(|coin| u128::from(coin.amount.get())).sum();
         let change = held.checked_sub(amount.get().into()).with_context(|| {
-            format!("{due} is needed, and the largest coins of {} give {held}", Address(owner))
+            format!("{due} is needed, and the largest coins of {} give {}", Address(owner), asset.show(held))
         })?;
         Ok((coins, Amount::new(change.try_into()?).map(|amount| Output::new(owner, amount).of(asset))))
     }
@@ -322,8 +326,8 @@ impl NewPayment {
     ) -> Result<()> {
         let client = self.client()?;
         let body = draft.expiring(client.expiry().await?).seal()?;
-        let (assets, asset) = (client.assets().await?, body.first_asset());
-        let offices = assets.iter().find(|it| it.asset == asset).with_context(|| unregistered(asset))?;
+        let asset = body.first_asset();
+        let offices = offices(&client, asset).await?;
         let mut issuer = offices.issuer;
         if body.needs_issuer() {
             issuer = offices
@@ -349,9 +353,12 @@ impl NewOrder {
         let [order] = <[_; 1]>::try_from(self.targets.orders(action)?).ok().with_context(|| {
             format!("a proposal names at most {MAX_ORDER_OWNERS} owners; divide the list")
         })?;
-        let admin = connect(&self.file.connect).await?;
-        let order = FreezeOrder { serial: orders::next_serial(&admin, order.asset).await?, ..order };
-        let known = admin.issuers().await?;
+        let mut endpoints = Endpoints::of(&self.file.connect)?;
+        let order = FreezeOrder {
+            serial: orders::next_serial(&mut endpoints, order.asset, Instant::now()).await?,
+            ..order
+        };
+        let known = endpoints.ask(Admin::issuers).await?;
         let appointed = Appointment::latest_of(order.asset, &known.ledger, &known.rotations);
         let signer =
             appointed.and_then(|it| it.info().authority).with_context(|| unregistered(order.asset))?;

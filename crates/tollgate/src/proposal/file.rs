@@ -141,6 +141,9 @@ impl fmt::Display for ProposalFile {
                 if !body.reference().is_empty() {
                     writeln!(f, "reference  {}", show_reference(body.reference()))?;
                 }
+                if let Some(key) = body.key() {
+                    writeln!(f, "key        {key}, which the payer's later transfers then cannot use")?;
+                }
                 writeln!(f, "expires    {}", second(body.expiry().0))?;
             }
             Subject::Rotation { appointment, .. } => {
@@ -178,5 +181,26 @@ mod body {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Payment, D::Error> {
         Payment::from_body(hex::deserialize::<_, Vec<u8>>(from)?.into()).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Draft, LedgerId, Output, PaymentId, SecretKey, TransferKey};
+
+    use super::*;
+
+    #[test]
+    fn a_signer_is_shown_the_transfer_key_that_it_would_use_up() {
+        let issuer = SecretKey::from_seed(&[1; 32]).public();
+        let output = Output::new(issuer, Amount::new(5).unwrap());
+        let transfer = Draft::transfer(vec![output.at(PaymentId([1; 32]).coin(0))], vec![output]);
+        let body = Draft { key: TransferKey::new([0xab; 16]), ..transfer }.seal().unwrap();
+        let file = ProposalFile::new(
+            Ledger { id: LedgerId([1; 16]), issuer },
+            Subject::Payment { body, issuer },
+            Vec::new(),
+        );
+        assert!(file.to_string().contains(&format!("key        {}", "ab".repeat(16))));
     }
 }

@@ -12,9 +12,9 @@ use tollgate_client::{ConnectArgs, Error};
 use tollgate_payment::{Address, Rotation, Signature, SignedPayment, Signer};
 
 use self::file::{Complete, ProposalFile};
+use crate::endpoints::{Endpoints, admins, may_pass};
 use crate::folders::write_text;
 use crate::freeze::orders;
-use crate::operate::connect;
 
 /// A rotation that has finished waits this long for a node that has yet to hear of it.
 const NEWS_WITHIN: Duration = Duration::from_secs(10);
@@ -94,7 +94,8 @@ pub async fn run(command: ProposalCommand) -> Result<()> {
             match proposal.complete()? {
                 Complete::Payment(signed) => pay(&connect, &signed, deadline).await?,
                 Complete::Order(signed) => {
-                    orders::submit(&connect, &signed, true, Instant::now() + deadline).await?;
+                    orders::submit(&mut Endpoints::of(&connect)?, &signed, true, Instant::now() + deadline)
+                        .await?;
                     println!(
                         "{}",
                         orders::outcome(signed.order.action, signed.order.owners.len(), signed.order.asset)
@@ -127,15 +128,11 @@ async fn pay(to: &ConnectArgs, signed: &SignedPayment, deadline: Duration) -> Re
 }
 
 async fn rotate(to: &ConnectArgs, rotation: &Rotation, deadline: Instant) -> Result<()> {
-    loop {
-        match connect(to).await?.rotate(rotation).await {
-            Ok(()) => break,
-            Err(refusal @ tollgate_admin::Error::Refused { retry: false, .. }) => return Err(refusal.into()),
-            Err(open) if Instant::now() >= deadline => {
-                return Err(open).context("the rotation has not finished; submit the same proposal again");
-            }
-            Err(_) => tokio::time::sleep(Duration::from_millis(500)).await,
+    match Endpoints::of(to)?.insist(deadline, async |admin| admin.rotate(rotation).await).await {
+        Err(open) if may_pass(&open) => {
+            return Err(open.context("the rotation has not finished; submit the same proposal again"));
         }
+        answer => answer?,
     }
     await_news(to, rotation.appointment.number as usize).await?;
     println!(
@@ -148,7 +145,7 @@ async fn rotate(to: &ConnectArgs, rotation: &Rotation, deadline: Instant) -> Res
 
 /// The next command may ask any of the endpoints who the issuer is. One that is down or refuses is not waited for.
 async fn await_news(to: &ConnectArgs, number: usize) -> Result<()> {
-    let nodes = to.endpoints()?.into_iter().map(crate::last_resort::admin).collect::<Result<Vec<_>>>()?;
+    let nodes = admins(to)?;
     let waits = nodes.iter().map(async |node| {
         while node.issuers().await.is_ok_and(|it| it.rotations.len() < number + usize::from(it.is_unfinished))
         {

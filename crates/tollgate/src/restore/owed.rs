@@ -4,25 +4,30 @@ use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_archive::Archive;
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::NodeConfig;
 use tollgate_payment::{Address, Asset};
 use tollgate_restore::Owed;
+use toml::Table;
 
-use super::{PLAN, PlanFile, open_all};
+use super::{PLAN, PlanFile};
+use crate::freeze::unregistered;
 
 /// List what each owner has lost by the dropped payments, as a file for `tollgate import`
 ///
-/// It asks the new cluster which of them were sent again, so it works only once all have expired. It cannot know of a payer who has
-/// signed a new payment instead. docs/upgrade-and-restore.md explains the columns.
+/// It asks the new cluster which of them were sent again, so it works only once all have expired. What an owner has received since
+/// may be a repayment, and so makes that much of its loss unsure. docs/upgrade-and-restore.md explains the columns.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
     /// The plan that was approved
     #[arg(long, value_name = "FILE", default_value = PLAN)]
     plan: PathBuf,
+    /// A store of the archive, if this machine reaches none under the plan's names. S3 is set up by the AWS_* variables
+    #[arg(long, value_name = "URL|DIR")]
+    archive: Option<String>,
     /// The asset to list [default: the founding one]
     #[arg(long, value_name = "CODE", default_value_t, hide_default_value = true)]
     asset: Asset,
@@ -33,10 +38,14 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let file = PlanFile::read(&args.plan)?;
     if !file.plan.is_drill() {
-        let is_approved = approved_hash(&file).await? == file.plan.hash();
+        let is_approved = approved_hash(&file, args.archive).await? == file.plan.hash();
         ensure!(is_approved, "{} is not the plan that was approved", args.plan.display());
     }
-    let mut owed = file.plan.owed(&args.connect.client()?).await?;
+    let client = args.connect.client()?;
+    let mut owed = file.plan.owed(&client, args.connect.endpoints()?).await?;
+    // A restore may have lost an asset's registration.
+    let mut known = client.assets().await?.into_iter().map(|it| it.asset).chain(owed.keys().map(|it| it.0));
+    ensure!(known.any(|it| it == args.asset), unregistered(args.asset));
     let others = BTreeSet::from_iter(owed.extract_if(.., |key, _| key.0 != args.asset).map(|(key, _)| key.0));
     let mut list = BufWriter::new(stdout().lock());
     // `import` refuses an amount that has a number beside it, since the two may be one. It also refuses rows of another asset.
@@ -48,7 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
     let total = |column: fn(&Owed) -> u128| args.asset.show(owed.values().map(column).sum::<u128>());
     eprintln!(
         "Importing this list mints {}. A further {} is unsure, and owners have regained {}.\n\
-         First take out what payers have paid again with new payments, or it is paid twice.",
+         It counts the payments until now, so import it at once.",
         total(|it| it.amount),
         total(|it| it.unsure),
         total(|it| it.regained)
@@ -62,18 +71,20 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// A plan from before the last salvage lacks some payments, and so lists owners who had passed the money on.
-async fn approved_hash(PlanFile { stores, plan, .. }: &PlanFile) -> Result<String> {
-    let mut stores = stores.clone();
+async fn approved_hash(PlanFile { stores, plan, .. }: &PlanFile, given: Option<String>) -> Result<String> {
+    let mut stores =
+        given.map_or_else(|| stores.clone(), |it| Table::from_iter([("archive".into(), it.into())]));
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());
-    let mut hash = None;
-    for (_, store) in open_all(&NodeConfig::from_table(stores)?.required_archive()?)? {
-        if hash.is_none()
-            && let Ok(archive) =
-                Archive::open(store, plan.ledger.id, plan.epoch + 1, Default::default()).await
+    let hint = "name a store of the new cluster with --archive";
+    for store in crate::stores::open(&NodeConfig::from_table(stores)?.required_archive()?).context(hint)? {
+        if let Ok(archive) = Archive::open(store, plan.ledger.id, plan.epoch + 1, Default::default()).await
+            && let Some(opening) = &archive.epoch().opening
         {
-            hash = archive.epoch().opening.as_ref().map(|it| it.plan.clone());
+            return Ok(opening.plan.clone());
         }
     }
-    hash.context("no store of that plan answers with the restored epoch, so it may not be the approved one")
+    bail!(
+        "no store answers with the restored epoch, so that plan may not be the approved one; if it is, {hint}"
+    )
 }

@@ -100,9 +100,9 @@ pub async fn run(args: Args) -> Result<()> {
     if args.hold || args.release {
         return raise::set_hold(&args.connect, args.hold).await;
     }
-    if let Some(admin) = raise::node_with_formats(&args.connect).await? {
+    if let Some(endpoints) = raise::nodes_with_formats(&args.connect).await? {
         ensure!(!args.cancel, "this cluster is not of the release 657d967a, so there is nothing to cancel");
-        return raise::run(&admin).await;
+        return raise::run(endpoints).await;
     }
     let (stores, admin_dir) = (open_all(&args.stores.locations()?)?, args.stores.admin_dir.clone());
     let latest = OldEpoch::open(stores.clone(), Some(0)).await.context("every store must answer")?;

@@ -1,26 +1,27 @@
 //! Raising the format of a running cluster. A node does the work.
 
 use anyhow::{Result, bail};
-use tollgate_admin::{Admin, Error, FormatRaise};
+use tollgate_admin::{Admin, FormatRaise};
 use tollgate_client::ConnectArgs;
 
-use crate::operate::connect;
+use crate::endpoints::{Endpoints, refusal_code};
 
-/// A node among the endpoints, unless none answers or it is of the release 657d967a. A raise cannot be undone, so there is no
+/// The endpoints, unless none answers or they are of the release 657d967a. A raise cannot be undone, so there is no
 /// default endpoint.
-pub async fn node_with_formats(args: &ConnectArgs) -> Result<Option<Admin>> {
+pub async fn nodes_with_formats(args: &ConnectArgs) -> Result<Option<Endpoints>> {
     if args.endpoints.is_empty() {
         return Ok(None);
     }
-    let Ok(admin) = connect(args).await else { return Ok(None) };
-    match admin.witnesses().await {
-        Err(Error::Refused { code, .. }) if code == "no_such_route" || code == "starting" => Ok(None),
-        answer => Ok(answer.map(|_| Some(admin))?),
+    let Ok(mut endpoints) = Endpoints::of(args) else { return Ok(None) };
+    let Err(error) = endpoints.ask(Admin::witnesses).await else { return Ok(Some(endpoints)) };
+    match refusal_code(&error) {
+        None | Some("no_such_route" | "starting") => Ok(None),
+        Some(_) => Err(error),
     }
 }
 
-pub async fn run(admin: &Admin) -> Result<()> {
-    match admin.raise_format().await? {
+pub async fn run(mut endpoints: Endpoints) -> Result<()> {
+    match endpoints.ask(Admin::raise_format).await? {
         FormatRaise { from, to } if from == to => {
             println!("The cluster has format {to}, the newest that its builds have.")
         }
@@ -32,16 +33,18 @@ pub async fn run(admin: &Admin) -> Result<()> {
 }
 
 pub async fn set_hold(args: &ConnectArgs, holds: bool) -> Result<()> {
-    let admin = connect(args).await?;
-    match if holds { admin.hold_format().await } else { admin.release_format().await } {
-        Err(Error::Refused { code, .. }) if code == "no_such_route" => {
+    let mut endpoints = Endpoints::of(args)?;
+    let set =
+        async |admin: &Admin| if holds { admin.hold_format().await } else { admin.release_format().await };
+    match endpoints.ask(set).await {
+        Err(error) if refusal_code(&error) == Some("no_such_route") => {
             bail!("this node's build has no holds. Name a node that runs the new build in --endpoints")
         }
         outcome => outcome?,
     }
     match holds {
         true => {
-            let format = admin.status().await?.format.required;
+            let format = endpoints.ask(Admin::status).await?.format.required;
             println!("The format goes no higher than {format} until you run `tollgate upgrade --release`.")
         }
         false => println!("The format is not held. `tollgate status` says when it will be raised."),

@@ -37,6 +37,16 @@ pub enum Error {
     Refused { code: String, message: String, retry: bool },
 }
 
+impl Error {
+    /// Whether the request may have been carried out all the same.
+    pub fn leaves_doubt(&self) -> bool {
+        match self {
+            Self::Unreachable(error) => !error.is_connect(),
+            Self::Refused { code, retry, .. } => *retry && code != "starting" && code != "orders_busy",
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Admin {
     endpoint: Endpoint,
@@ -53,6 +63,16 @@ impl Admin {
     /// If this folder has `ca.key`, that signs the requests whose token no node can confirm, as after a restart in an outage.
     pub fn with_key_in(self, admin_dir: &Path) -> Self {
         Self { authority: Authority::load(admin_dir).ok().map(Arc::new), ..self }
+    }
+
+    pub fn url(&self) -> &str {
+        self.endpoint.url()
+    }
+
+    /// Returns once the node knows all that the directory had decided before the call. Any route that answers from the directory
+    /// sees to that, and this is the smallest.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        self.freezes().await.map(drop)
     }
 
     pub async fn is_alive(&self) -> bool {
@@ -163,7 +183,8 @@ impl Admin {
         self.fetch(self.request(Method::GET, "/v1/admin/issuers?charters=true")).await
     }
 
-    /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated.
+    /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated until the asset's next
+    /// rotation has begun.
     pub async fn rotate(&self, rotation: &Rotation) -> Result<(), Error> {
         self.act(self.request(Method::POST, "/v1/admin/issuers").json(rotation)).await
     }
@@ -185,7 +206,8 @@ impl Admin {
         self.fetch(self.request(Method::GET, "/v1/admin/freezes")).await
     }
 
-    /// Returns once the order holds on every shard and after any restore. It may be repeated until the asset's next order has finished.
+    /// Returns once the order holds on every shard and after any restore. It may be repeated until a later order of the asset
+    /// has finished, or one that undoes it has begun.
     pub async fn give_order(&self, signed: &SignedOrder) -> Result<(), Error> {
         self.act(self.request(Method::POST, "/v1/admin/freezes").json(signed)).await
     }

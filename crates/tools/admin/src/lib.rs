@@ -9,7 +9,7 @@ pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
     AbandonWitnesses, Abandoned, AddWitness, AssetBooks, Audit, Authorities, CredentialInfo, FormatRaise,
     FreezeSummary, Issued, Issuers, LostNodes, NodeStats, OldClaimReport, RaiseSchedule, Removed, RollCall,
-    Signer, WitnessList,
+    Signer, Statement, WitnessList,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-pub use tollgate_feed::{Accepted, FeedCursor, FeedError, FeedPlace, IdRange, OwnerFilter};
+pub use tollgate_feed::{Accepted, FeedCursor, FeedError, FeedPlace, IdRange, MAX_OWNERS, OwnerFilter};
 use tollgate_feed::{FeedBatch, FeedRequest};
 use tollgate_proto::v1;
 use tonic::{Code, Streaming};

@@ -6,20 +6,28 @@
 //! Nobody knows what the missing payments spent. One may have taken a dropped payment's coin, and led to a later dropped payment,
 //! whose coins are then the same money. So a coin is *sure* only if no later dropped payment has a lost parent. The sure coins
 //! never hold the same money twice.
+//!
+//! Nor does the ledger say what a new payment is for. Whatever an owner has received since the restore may be its lost money, paid
+//! anew, so that much of its loss is unsure too.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tollgate_client::{Client, PaymentState};
+use tollgate_client::feed::{FeedCursor, FeedReader, IdRange, MAX_OWNERS, OwnerFilter};
+use tollgate_client::{Client, Endpoint, PaymentState};
 use tollgate_export::show_time;
-use tollgate_payment::{Asset, Input, Output, PaymentId, PublicKey};
+use tollgate_payment::{Asset, Input, Output, Payment, PaymentId, PublicKey, SignedPayment};
 
 use crate::Plan;
 use crate::closure::Survivor;
 
 const STATUSES_AT_ONCE: usize = 64;
+const FEED_PATIENCE: Duration = Duration::from_secs(60);
+
+type Losses = BTreeMap<(Asset, PublicKey), Owed>;
 
 /// What a dropped payment did. The plan keeps it, since the tails and followers that had the payment may be deleted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -41,7 +49,7 @@ impl From<&Survivor> for Undone {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Owed {
     pub amount: u128,
-    /// A further loss, of money that may be counted for another owner too.
+    /// A further loss, of money that may be counted for another owner too, or may have been paid anew.
     pub unsure: u128,
     /// What the owner has more than before.
     pub regained: u128,
@@ -49,7 +57,7 @@ pub struct Owed {
 
 impl Plan {
     /// Leaves out what the restored cluster has accepted again. It fails while that can still happen.
-    pub async fn owed(&self, client: &Client) -> Result<BTreeMap<(Asset, PublicKey), Owed>> {
+    pub async fn owed(&self, client: &Client, endpoints: Vec<Endpoint>) -> Result<Losses> {
         ensure!(!self.is_drill(), "that plan is a drill's, which has lost nothing");
         ensure!(
             self.survivors - self.carried == self.undone.len() as u64,
@@ -71,15 +79,64 @@ impl Plan {
         };
         let answers = stream::iter(ids).map(if_gone).buffer_unordered(STATUSES_AT_ONCE);
         let gone = answers.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-        Ok(net_losses(&self.undone, &gone))
+        let mut losses = net_losses(&self.undone, &gone);
+        self.doubt_repaid(&mut losses, client, endpoints).await?;
+        Ok(losses)
+    }
+
+    /// Reads the feed from the restore to the present. The archive would lack the last seconds.
+    async fn doubt_repaid(
+        &self,
+        losses: &mut Losses,
+        client: &Client,
+        endpoints: Vec<Endpoint>,
+    ) -> Result<()> {
+        let mut owners = BTreeSet::from_iter(losses.iter().filter(|it| it.1.amount > 0).map(|it| it.0.1));
+        if owners.is_empty() {
+            return Ok(());
+        } else if owners.len() > MAX_OWNERS {
+            owners.clear();
+        }
+        let (present, start) = (client.present().await?, FeedCursor::new(IdRange::ALL, self.time));
+        let mut feed = FeedReader::new(endpoints, start, OwnerFilter::of(owners))?;
+        let mut moved = (feed.complete_until(), Instant::now());
+        while !present.is_reached_by(feed.cursor()) {
+            let payments = feed.next().await?;
+            if !payments.is_empty() || feed.complete_until() > moved.0 {
+                moved = (feed.complete_until(), Instant::now());
+            }
+            if let Some(why) = feed.trouble().filter(|_| moved.1.elapsed() > FEED_PATIENCE) {
+                bail!("cannot read who has been paid since the restore: {why}");
+            }
+            // Those that were sent again are no part of any loss.
+            for new in payments
+                .into_iter()
+                .filter(|it| !self.dropped.contains(&it.id) && !self.lost_parents.contains(&it.id))
+            {
+                doubt_gains(losses, SignedPayment::decode(new.signed)?.payment());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Moves what each owner gains by a new payment from its sure loss to its unsure one.
+fn doubt_gains(losses: &mut Losses, new: &Payment) {
+    let mut gains = BTreeMap::<_, i128>::new();
+    let spent = new.inputs().map(|it| (it.output(), -1));
+    for (Output { asset, owner, amount }, sign) in new.outputs().map(|it| (it, 1)).chain(spent) {
+        *gains.entry((asset, owner)).or_default() += sign * i128::from(amount.get());
+    }
+    for (account, gain) in gains {
+        if let Some(owed) = losses.get_mut(&account) {
+            let doubted = owed.amount.min(gain.try_into().unwrap_or(0));
+            (owed.amount, owed.unsure) = (owed.amount - doubted, owed.unsure + doubted);
+        }
     }
 }
 
 /// `gone` has those of the dropped payments and their lost parents that the ledger lacks.
-pub(crate) fn net_losses(
-    undone: &[Undone],
-    gone: &BTreeSet<PaymentId>,
-) -> BTreeMap<(Asset, PublicKey), Owed> {
+pub(crate) fn net_losses(undone: &[Undone], gone: &BTreeSet<PaymentId>) -> Losses {
     let undone = Vec::from_iter(undone.iter().filter(|it| gone.contains(&it.id)));
     let known = HashSet::<_>::from_iter(undone.iter().map(|it| it.id));
     let spent = HashSet::<_>::from_iter(undone.iter().flat_map(|it| &it.inputs).map(|it| it.coin));
@@ -156,6 +213,25 @@ mod tests {
         let owed = net_losses(std::slice::from_ref(&exchange), &[lost, exchange.id].into());
         let of = |asset| (owed[&(asset, ann)].amount, owed[&(asset, ann)].regained);
         assert_eq!([euro, Asset::FOUNDING].map(of), [(10, 0), (0, 10)]);
+    }
+
+    #[test]
+    fn only_a_gain_in_the_same_asset_may_be_a_repayment() {
+        let (euro, [ann, bob]) = ("EUR".parse().unwrap(), [1, 2].map(|it| PublicKey([it; 32])));
+        let of = |owner, amount| Output::new(owner, Amount::new(amount).unwrap());
+        let mut losses = Losses::from(
+            [ann, bob].map(|it| ((Asset::FOUNDING, it), Owed { amount: 50, ..Owed::default() })),
+        );
+        let mut pay = |from: Output, to: Vec<Output>| {
+            doubt_gains(
+                &mut losses,
+                &Draft::transfer(vec![from.at(PaymentId([1; 32]).coin(0))], to).seal().unwrap(),
+            );
+            [ann, bob].map(|it| losses[&(Asset::FOUNDING, it)]).map(|it| (it.amount, it.unsure))
+        };
+        assert_eq!(pay(of(bob, 40).of(euro), vec![of(ann, 40).of(euro)]), [(50, 0), (50, 0)]);
+        assert_eq!(pay(of(bob, 40), vec![of(ann, 30), of(bob, 10)]), [(20, 30), (50, 0)]);
+        assert_eq!(pay(of(bob, 40), vec![of(ann, 40)]), [(0, 50), (50, 0)]);
     }
 
     proptest! {

@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use tollgate_archive::names;
+use tollgate_client::{Endpoint, index::Index};
 use tollgate_payment::{
     Address, Asset, Draft, FreezeAction, FreezeOrder, Issuer, MAX_ORDER_OWNERS, SignedPayment,
 };
@@ -51,6 +52,7 @@ async fn assert_frozen(cluster: &TestCluster, payment: &SignedPayment) {
 async fn a_freeze_holds_in_a_drill_and_after_going_back_in_time() {
     let mut old = start_freezable(3).await;
     let (alice, coins) = (Address(old.alice.public()), old.coins(2).await);
+    assert_says(ask(&old, "issuers").await, "1: from the founding");
     let before = UNIX_EPOCH.elapsed().unwrap().as_micros();
     old.accept_all(&[old.spend(&coins[..1])]).await;
     assert_says(
@@ -64,7 +66,12 @@ async fn a_freeze_holds_in_a_drill_and_after_going_back_in_time() {
     let stopped = old.spend(&coins[1..]);
     assert_frozen(&old, &stopped).await;
     assert_eq!(ask(&old, &format!("freezes {alice}")).await, "frozen in the founding asset\n");
-    assert_eq!(ask(&old, &format!("freezes {alice} --asset EUR")).await, "not frozen in EUR\n");
+    for what in [alice.to_string(), "--owners".into()] {
+        assert_says(
+            run(&old, &format!("freezes {what} --asset EUR"), &[]).unwrap_err(),
+            "EUR is not registered",
+        );
+    }
     wait_until_archived(&old.local.archive_dirs()).await;
 
     let drill =
@@ -184,8 +191,10 @@ async fn a_committee_gives_orders_and_is_replaced_but_no_asset_gains_a_power() {
     cluster.via(0).submit(&mint).await.unwrap();
     let (coin, freeze) = (mint.payment().spend(0), format!("freeze {alice} --asset EUR"));
 
+    assert_eq!(ask(&cluster, &format!("freezes {alice} --asset EUR")).await, "not frozen in EUR\n");
     assert_says(carry_out("b", &freeze, &signed_by, &["1.key"]).unwrap_err(), "needs more signatures");
     carry_out("c", &freeze, &signed_by, &["1.key", "2.key"]).unwrap();
+    assert_eq!(ask(&cluster, &format!("freezes {alice}")).await, "not frozen in the founding asset\n");
     assert_frozen(&cluster, &cluster.sign(&Draft::transfer(vec![coin], vec![coin.output()]))).await;
     cluster.accept_all(&[cluster.spend(&cluster.coins(1).await)]).await;
     let seizure =
@@ -221,6 +230,83 @@ async fn a_committee_gives_orders_and_is_replaced_but_no_asset_gains_a_power() {
     eventually("the new authority's order", async || cluster.admin(0).give_order(&signed).await.ok()).await;
     wait_until_archived(&cluster.local.archive_dirs()).await;
     run(&cluster, "audit --offline", &[]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_amount_is_seized_once_however_many_coins_and_runs_it_takes() {
+    let cluster = start_freezable(1).await.with_index();
+    let (alice, bank, ten) =
+        (Address(cluster.alice.public()), address(1), crate::support::to(&cluster.alice, 10));
+    let mint = |nonce, outputs| cluster.sign(&Draft::mint(nonce, outputs));
+    cluster.accept_all(&[1, 2].map(|nonce| mint(nonce, vec![ten; 1500]))).await;
+    by(AUTHORITY, &cluster, &format!("freeze {alice}")).unwrap();
+    let index =
+        Index::new(Endpoint::new(&cluster.local.index_url()).unwrap()).unwrap().with_deadline(PATIENCE);
+    let seized = async || index.balance(bank).await.unwrap().balance.0;
+    let words = |amount: u64, flags: &str| format!("seize {alice} --to {bank} --amount {amount} {flags}");
+    let seize = |amount, flags| by(AUTHORITY, &cluster, &words(amount, flags));
+    let propose = |file: &str, amount, flags| {
+        run(&cluster, &format!("proposal {} --out {file}", words(amount, flags)), &[])?;
+        by(AUTHORITY, &cluster, &format!("proposal sign {file}"))
+    };
+    assert_says(seize(30_001, "").unwrap_err(), "has only 30000");
+
+    // The proposal stands for a run that has ended after its first payment.
+    propose("part", 25_000, "--reference a").unwrap();
+    run(&cluster, "proposal submit part", &[]).unwrap();
+    assert_eq!(seized().await, 20_480);
+    assert_says(seize(25_000, "--reference a").unwrap(), "seized 4520");
+    assert_says(seize(25_000, "--reference a").unwrap(), "seized before");
+    assert_says(propose("again", 25_000, "--reference a").unwrap_err(), "seized before");
+
+    // Here it stands for a payment in doubt, after which the owner gets a coin that would do by itself.
+    propose("late", 250, "").unwrap();
+    cluster.accept_all(&[mint(3, vec![crate::support::to(&cluster.alice, 250)])]).await;
+    for says in ["seized 250", "seized before"] {
+        assert_says(seize(250, "").unwrap(), says);
+    }
+    assert_says(run(&cluster, "proposal submit late", &[]).unwrap_err(), "spent");
+    assert_eq!(seized().await, 25_250);
+
+    let at_once = format!("{} --key it.key", words(250, "--reference b"));
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| _ = scope.spawn(|| run(&cluster, &at_once, &[]).unwrap()))
+    });
+    seize(100, "--reference b").unwrap();
+    assert_eq!(seized().await, 25_600);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owners_whose_asset_has_lost_its_registration_are_not_frozen_for_good() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let (founder, alice) = (Address(old.issuer.public()), Address(old.alice.public()));
+    let issuer_key = old.local.issuer_path().display().to_string();
+    let register = |cluster: &TestCluster, file: &str, flags: &str| {
+        let words = format!(
+            "proposal register EUR --decimals 2 --issuer {founder} --recovery {founder} --out {file} {flags}"
+        );
+        run(cluster, &words, &[])?;
+        run(cluster, &format!("proposal sign {file} --key {issuer_key}"), &[])?;
+        run(cluster, &format!("proposal submit {file}"), &[])
+    };
+    let with_authority = format!("--freeze-authority {}", address(AUTHORITY));
+    register(&old, "a", &with_authority).unwrap();
+    by(AUTHORITY, &old, &format!("freeze {alice} --asset EUR")).unwrap();
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.local.kill_all();
+    for store in old.local.archive_dirs() {
+        for name in [names::rotation(0, 1), names::rotation_copy(0, 1)] {
+            fs::remove_file(store.join(name)).unwrap();
+        }
+    }
+
+    let next = going_back::found_the_next(&mut old, "--retire --without-lost-rotation");
+    let new = start(next, &old.issuer, &old.alice).await;
+    ask(&new, "issuers").await;
+    assert_says(register(&new, "b", "").unwrap_err(), "needs a freeze authority");
+    register(&new, "c", &with_authority).unwrap();
+    by(AUTHORITY, &new, &format!("thaw {alice} --asset EUR")).unwrap();
+    assert_eq!(ask(&new, &format!("freezes {alice} --asset EUR")).await, "not frozen in EUR\n");
 }
 
 #[tokio::test]

@@ -169,7 +169,28 @@ impl Index {
         owner: Address,
         from: Option<&str>,
     ) -> impl Stream<Item = Result<Entry, IndexError>> {
-        let query = [first_page(), vec![("from", from.unwrap_or("0").into())]].concat();
+        self.entries(owner, from, None)
+    }
+
+    /// Those of [`Self::history`] that have exactly this reference. An empty one takes a reading of them all.
+    pub fn history_with(
+        &self,
+        owner: Address,
+        from: Option<&str>,
+        reference: &str,
+    ) -> impl Stream<Item = Result<Entry, IndexError>> {
+        let entries = self.entries(owner, from, Some(reference).filter(|it| !it.is_empty()));
+        entries.try_filter(move |it| std::future::ready(it.reference == reference.as_bytes()))
+    }
+
+    fn entries(
+        &self,
+        owner: Address,
+        from: Option<&str>,
+        reference: Option<&str>,
+    ) -> impl Stream<Item = Result<Entry, IndexError>> {
+        let mut query = [first_page(), vec![("from", from.unwrap_or("0").into())]].concat();
+        query.extend(reference.map(|it| ("reference", it.into())));
         self.pages(owner, query).map_ok(|page| stream::iter(page.payments.into_iter().map(Ok))).try_flatten()
     }
 

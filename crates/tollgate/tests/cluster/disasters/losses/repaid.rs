@@ -1,10 +1,11 @@
 //! Payments that descend from lost ones are dropped, and the issuer repays them by the list of `restore owed`.
 
+use serde_json::json;
 use tollgate_payment::{Address, Output};
 
 use super::*;
 use crate::commands::tollgate;
-use crate::support::new_key;
+use crate::support::{EXPIRY, new_key};
 
 fn owed(cluster: &TestCluster, plan: &Plan) -> Result<String, String> {
     let output = tollgate(cluster, "restore owed --plan").arg(&plan.file).output().unwrap();
@@ -90,4 +91,20 @@ async fn no_coin_pays_twice_and_the_list_repays_only_what_is_gone() {
     }
     let as_euros = tollgate(&new, "import owed.csv --check --asset EUR").output().unwrap();
     assert_says(String::from_utf8(as_euros.stderr).unwrap(), "is in the founding asset");
+    let mistyped = tollgate(&new, "restore owed --asset EUR --plan").arg(&plan.file).output().unwrap();
+    assert_says(String::from_utf8(mistyped.stderr).unwrap(), "EUR is not registered");
+
+    // Dave pays Erin a part anew. The operator's machine lacks one of the plan's stores, and then both.
+    let anew = Draft::transfer(vec![mint.payment().spend(2)], vec![to(&erin, 100)]).expiring(*EXPIRY);
+    new.accept_all(&[anew.seal().unwrap().sign(&new.ledger, &[&dave]).unwrap()]).await;
+    let mut edited: Value = serde_json::from_slice(&fs::read(&plan.file).unwrap()).unwrap();
+    let unmounted = json!(new.local.dir().join("unmounted"));
+    edited["stores"]["archive"] = unmounted.clone();
+    fs::write(&stale.file, edited.to_string()).unwrap();
+    assert_says(owed(&new, &stale).unwrap(), &format!(",0,100,{},200\n", Address(erin.public())));
+    edited["stores"]["archive_mirrors"] = json!([unmounted.as_str().unwrap().to_owned() + "-too"]);
+    fs::write(&stale.file, edited.to_string()).unwrap();
+    assert_says(owed(&new, &stale).unwrap_err(), "--archive");
+    let mut elsewhere = tollgate(&new, "restore owed --plan");
+    assert!(elsewhere.arg(&stale.file).arg("--archive").arg(&stores[0]).output().unwrap().status.success());
 }
