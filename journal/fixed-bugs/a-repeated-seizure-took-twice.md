@@ -5,7 +5,7 @@ Subject: Assets, issuers and imports
 - **Found by:** an independent tester (a model). The manual had warned of it.
 - **Outcome:** Fixed.
 - **Test:** `an_amount_is_seized_once_however_many_coins_and_runs_it_takes`.
-- **Cost:** The command asks the index once more, and each question waits about a second for the present. With 1 coin or 3,000, it took 1.0 s before and about 2 s now. Without a reference it reads the owner's whole history. An index that began from an export needs `--since`.
+- **Cost:** The command asks the index once more, and each question waits about a second for the present. With 1 coin or 3,000, it took 1.0 s before and 1.9 s now. A first version, which also asked for the balance each time, took 3.0 s. Without a reference it reads the owner's whole history. An index that began from an export needs `--since`.
 
 ## How it showed
 
