@@ -237,6 +237,7 @@
 
 ## Operations
 
+- [An operator's request goes by the directory](commands-go-by-the-directory.md)
 - [The console's charts](console-charts.md)
 - [Starting from a secret and an empty volume](containers.md)
 - [The console, and following our own deployment guide](operations.md)

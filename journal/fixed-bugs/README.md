@@ -223,6 +223,7 @@
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
 - [Salvage in the wrong order lost an annex's acks](order-of-salvage-loses-acks.md)
+- [`restore owed` repaid a payee who had been paid anew](owed-repaid-a-payee-who-was-paid-anew.md)
 - [After a start from a backup, a restore dropped acks and said that none was missing](plan-believes-a-backup.md)
 - [`node rebuild` could not use a survivor that had stored its own removal](rebuild-after-a-stored-removal.md)
 - [`node rebuild` could not use a survivor that was being moved away](rebuild-amid-a-move.md)
@@ -289,6 +290,7 @@
 
 ## Tokens and security
 
+- [A forged seizure showed who owns a coin](a-forged-seizure-showed-an-owner.md)
 - [A few tokens kept every admin out of a node](admin-locked-out.md)
 - [One token filled a node's memory by announcing long messages](announced-length.md)
 - [Strangers filled a small node's memory](anonymous-memory.md)
@@ -328,6 +330,10 @@
 
 ## Assets, issuers and imports
 
+- [`freeze` and a rotation reported success and did nothing](a-freeze-that-did-nothing.md)
+- [A lost registration could leave owners frozen for good](a-lost-registration-froze-owners-for-good.md)
+- [A mistyped asset was "not frozen"](a-mistyped-asset-was-not-frozen.md)
+- [A repeated `seize --amount` took the amount twice](a-repeated-seizure-took-twice.md)
 - [A client could delay the import of an issuer that is a policy](a-stranger-delays-an-import.md)
 - [A set that had begun minted again the rows of its name in another case](begun-set-ignores-other-spellings.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
@@ -501,12 +507,15 @@
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
+- [One cut-off endpoint kept an operator from freezing, rotating and revoking](one-cut-off-endpoint-stopped-every-command.md)
 - [With most nodes down, no critical alert fired](outage-raised-no-critical-alert.md)
 - [Probes and an alarm ignored what the shards were doing](probes-and-alarms-ignored-the-shards.md)
 - [One token's quota fired a critical alert](quota-fired-a-critical-alert.md)
 - [A node that had run was taken for a founder, and did not start without the archive](restart-taken-for-a-founding.md)
 - [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
 - [A node whose log was not read hung, and said that it was ready](stalled-log.md)
+- [The console called an unspent coin spent, and an owner of euros empty](the-console-knew-only-one-asset.md)
+- [`issuers`, `feed` and `proposal show` printed something wrong](three-commands-printed-a-wrong-figure.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
