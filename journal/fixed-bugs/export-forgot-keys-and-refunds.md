@@ -25,4 +25,4 @@ A sale that is sent again gets a new timestamp, so even the half about refunds w
 Both guesses are gone. The index reads the feed from its beginning up to the export, keeps only keys and refunds, and makes no body until it has them all.
 [The decision](../decisions/keys-from-before-an-export.md) has the options. Transfers no longer answer `before_start`.
 
-The other users of earlier payments do not guess: `wait_for_invoice`, `history` and statements refuse a time before the export, and an older webhook has the whole feed read.
+[Rust's `Index::refunded`](refund-from-an-invoice-key.md#the-same-mistake-elsewhere) made the second guess too. The other users of earlier payments make none: `wait_for_invoice`, `history` and statements refuse a time before the export, and an older webhook has the whole feed read.

@@ -2,6 +2,7 @@
 
 mod assets;
 mod copies;
+mod invoice_keys;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

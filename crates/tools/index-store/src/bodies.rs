@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use tollgate_payment::{CoinId, Input, PublicKey};
+use tollgate_payment::{CoinId, Input, PaymentId, PublicKey};
 
 use crate::account::ENTRY;
 use crate::database::partition_key;
@@ -121,12 +121,16 @@ impl Snapshot<'_> {
 
     /// How much an account has sent in payments with this reference, which is a refund's.
     pub async fn sent_with(&mut self, account: Account, reference: &[u8]) -> Result<u64> {
-        let [from, to] = [0, u64::MAX].map(|it| Position::end_of(it).key(&account.label_head(reference)));
-        let sql = "SELECT posting FROM keyed_entries WHERE label > $1 AND label <= $2";
-        let mut amounts = self.earlier_refunds(row![&from[..], &to[..]]).await?;
-        for row in self.transaction.run(sql, row![from, to]).await? {
-            amounts.push(row[0].decode::<Posting>()?.sent());
-        }
-        Ok(amounts.into_iter().fold(0, u64::saturating_add))
+        Ok(self.labelled(account, reference).await?.iter().map(Posting::sent).fold(0, u64::saturating_add))
+    }
+
+    /// Whether the account is an invoice's key, from which its wallet has moved a coin of this sale.
+    pub async fn is_moved(&mut self, account: Account, sale: PaymentId) -> Result<bool> {
+        let postings = self.labelled(account, account.owner.to_string().as_bytes()).await?;
+        Ok(postings
+            .iter()
+            .filter(|it| it.is_move())
+            .flat_map(Posting::spent)
+            .any(|it| it.coin.payment == sale))
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tollgate_feed::FeedCursor;
 
 use crate::sql::{Access, Transaction, Value, row};
-use crate::{Database, Posting, Snapshot, State, complete_time, keys};
+use crate::{Account, Database, Position, Posting, Snapshot, State, complete_time, keys};
 
 /// What a database lacks: the keys and refunds up to `start_us` that the cursor has not passed.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,9 +39,10 @@ impl Database {
         }
         postings.retain(|it| it.timestamp_us <= state.start_us);
         keys::add_again(&mut transaction, &postings).await?;
-        let refunds = postings.iter().filter(|it| it.is_refund()).map(|it| {
-            row![it.position().key(&it.account().label_head(&it.reference)), Value::encode(&it.sent())]
-        });
+        let refunds = postings
+            .iter()
+            .filter(|it| it.bears_on_refunds())
+            .map(|it| row![it.position().key(&it.account().label_head(&it.reference)), Value::encode(it)]);
         transaction.insert_missing("earlier_refunds", &Vec::from_iter(refunds)).await?;
         let sql = "UPDATE earlier SET place = $1, complete = $2";
         transaction.run(sql, row![cursor.to_bytes(), complete_time(cursor)]).await?;
@@ -55,13 +56,16 @@ impl Snapshot<'_> {
         Ok(lack_of(&mut self.transaction, &self.state).await?.is_none())
     }
 
-    /// What each earlier refund sent whose label is in this range.
-    pub(crate) async fn earlier_refunds(&mut self, range: Vec<Value>) -> Result<Vec<u64>> {
-        if self.state.start_us == 0 {
-            return Ok(Vec::new());
+    /// The account's postings with this reference, of which all that [bear on refunds](Posting::bears_on_refunds) are there.
+    pub(crate) async fn labelled(&mut self, account: Account, reference: &[u8]) -> Result<Vec<Posting>> {
+        let [from, to] = [0, u64::MAX].map(|it| Position::end_of(it).key(&account.label_head(reference)));
+        let sql = "SELECT posting FROM keyed_entries WHERE label > $1 AND label <= $2";
+        let mut rows = self.transaction.run(sql, row![&from[..], &to[..]]).await?;
+        if self.state.start_us > 0 {
+            let sql = "SELECT posting FROM earlier_refunds WHERE key > $1 AND key <= $2";
+            rows.extend(self.transaction.run(sql, row![from, to]).await?);
         }
-        let sql = "SELECT sent FROM earlier_refunds WHERE key > $1 AND key <= $2";
-        self.transaction.run(sql, range).await?.iter().map(|row| row[0].decode()).collect()
+        rows.iter().map(|row| row[0].decode()).collect()
     }
 }
 

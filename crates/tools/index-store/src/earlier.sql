@@ -2,8 +2,8 @@
 CREATE TABLE earlier (place {bytes}, complete bigint NOT NULL);
 INSERT INTO earlier VALUES (NULL, 0);
 
--- What those refunds sent. `key` is the label that their entries would have.
-CREATE TABLE earlier_refunds (key {bytes} NOT NULL PRIMARY KEY, sent {bytes} NOT NULL) {clustered};
+-- The postings of that time that bear on refunds. `key` is the label that their entries would have.
+CREATE TABLE earlier_refunds (key {bytes} NOT NULL PRIMARY KEY, posting {bytes} NOT NULL);
 
 -- The owners that may have paid a payout of several parts. No rewind takes one out.
 CREATE TABLE payout_owners (key {bytes} NOT NULL PRIMARY KEY) {clustered};

@@ -120,14 +120,23 @@ impl Posting {
     /// Those of them that a transfer must know of, however old they are.
     pub fn keys_and_refunds_of(accepted: &Accepted) -> Vec<Self> {
         let payment = Payment::of_valid_bytes(accepted.signed.clone());
-        if payment.key().is_none() && !payment.reference().starts_with(REFUND_PREFIX.as_bytes()) {
+        let reference = payment.reference();
+        let may_be_a_key = reference.len() == 2 * size_of::<PublicKey>();
+        if payment.key().is_none() && !reference.starts_with(REFUND_PREFIX.as_bytes()) && !may_be_a_key {
             return Vec::new();
         }
-        Self::all_of(accepted).into_iter().filter(|it| it.key().is_some() || it.is_refund()).collect()
+        Self::all_of(accepted).into_iter().filter(|it| it.key().is_some() || it.bears_on_refunds()).collect()
     }
 
-    pub(crate) fn is_refund(&self) -> bool {
-        self.reference.starts_with(REFUND_PREFIX.as_bytes()) && self.sent() > 0
+    pub(crate) fn bears_on_refunds(&self) -> bool {
+        (self.reference.starts_with(REFUND_PREFIX.as_bytes()) && self.sent() > 0) || self.is_move()
+    }
+
+    /// What an invoice's key sees of a [receipt](Payment::is_receipt_of): one whole coin leaves, with the key as the reference.
+    pub(crate) fn is_move(&self) -> bool {
+        self.inputs.len() == 1
+            && self.outputs.is_empty()
+            && self.reference == self.owner.to_string().as_bytes()
     }
 
     pub fn account(&self) -> Account {

@@ -236,12 +236,25 @@ impl Index {
         id: PaymentId,
         timestamp_us: u64,
     ) -> Result<u128, IndexError> {
+        Ok(self.refunds(owner, id, timestamp_us).await?.iter().map(|it| it.sent.0).sum())
+    }
+
+    /// A sale that a restore lost, and that was sent again, is later than the refunds which were kept.
+    pub(crate) async fn refunds(
+        &self,
+        owner: Address,
+        id: PaymentId,
+        timestamp_us: u64,
+    ) -> Result<Vec<Entry>, IndexError> {
         let query = [first_page(), vec![("reference", refund_reference(id))]].concat();
-        let add = async |sum: u128, page: EntryPage| match page.start_us.0 > timestamp_us.into() {
-            true => Err(IndexError::BeganLater),
-            false => Ok(sum + page.payments.iter().map(|it| it.sent.0).sum::<u128>()),
+        let refunds_in = async |page: EntryPage| {
+            let earliest_us = if page.extent.may_have_lost(id) { 0 } else { timestamp_us };
+            match page.start_us.0 > 0 && page.start_us.0 >= earliest_us.into() {
+                true => Err(IndexError::BeganLater),
+                false => Ok(Vec::from_iter(page.payments.into_iter().filter(|it| it.sent.0 > 0))),
+            }
         };
-        self.pages(owner, query).try_fold(0, add).await
+        self.pages(owner, query).and_then(refunds_in).try_concat().await
     }
 
     /// Has the owner's later payments sent to `url`. Keep the secret, for [`Event::verify`].

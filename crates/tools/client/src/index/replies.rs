@@ -122,6 +122,10 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
+    pub fn may_have_lost(&self, id: PaymentId) -> bool {
+        u128::from(id.expiry().0) * 1_000_000 < self.lost_until_us.0
+    }
+
     pub fn may_lost_payments_return(&self) -> bool {
         self.complete_until_us < self.lost_until_us
     }

@@ -156,6 +156,10 @@ pub enum WalletError {
     RefundTooLarge { left: u64 },
     #[error("the index has not allowed the refund in time; nothing was paid, so repeat the command: {0}")]
     RefundWaits(String),
+    #[error(
+        "that payment's coin was spent straight from its invoice's key, so refund it from that key, with an SDK; if it was not, upgrade the index"
+    )]
+    SpentAtInvoiceKey,
     #[error(transparent)]
     Transfer(#[from] TransferError),
     #[error(transparent)]

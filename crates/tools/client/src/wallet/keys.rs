@@ -21,6 +21,15 @@ impl OwnKeys {
         self.main
     }
 
+    pub fn has(&self, key: PublicKey) -> bool {
+        self.all.contains(&key)
+    }
+
+    pub fn invoice_keys_paid_by(&self, payment: &Payment, asset: Asset) -> BTreeSet<PublicKey> {
+        let payees = payment.outputs().filter(|it| it.asset == asset).map(|it| it.owner);
+        payees.filter(|it| *it != self.main && self.has(*it)).collect()
+    }
+
     pub fn made(&self, payment: &Payment) -> bool {
         payment.inputs().any(|input| self.all.contains(&input.owner)) || payment.is_receipt_of(self.main)
     }

@@ -31,6 +31,9 @@ impl Wallet {
             let extent = self.catch_up_with_refunds(offer.timestamp_us, deadline).await;
             self.refuse_if_taken(invoice, &key.public().to_string()).await?;
             let extent = extent?;
+            if let Some(paid_us) = offer.timestamp_us.filter(|_| offer.coin.owner != owner) {
+                self.note_refunds_from(offer.coin.owner, offer.coin.coin.payment, paid_us, deadline).await?;
+            }
             self.refuse_if_refunded(offer, due, extent, deadline).await?;
             let loss_us = extent.last_loss_us.0 as u64;
             let may_be_second = match ordered_us {

@@ -4,14 +4,22 @@
 //! Other programs refund by [`Transfers`], so the index must count a refund from before it is signed. The wallet therefore asks
 //! it for a body, and submits a *stand-in*: the same refund without the key, which also spends the [anchor](super::once). It has
 //! all the body's inputs and no later expiry, so the index counts the body for as long as the stand-in can be accepted.
+//!
+//! The index counts each key's refunds apart, and other programs may refund a sale at an invoice's key from that key. So the wallet
+//! counts those too. Before it refunds such a sale, it moves its coin to the main key, after which the index allows that key none.
+
+use std::collections::BTreeSet;
 
 use tokio::time::Instant;
-use tollgate_payment::{Address, Amount, Draft, Input, InvalidPayment, Output, Payment, PaymentId};
+use tollgate_payment::{
+    Address, Amount, Draft, Input, InvalidPayment, Output, Payment, PaymentId, PublicKey,
+};
 
 use super::invoices::Offer;
 use super::once::{in_time, unless_beaten};
+use super::updating::within;
 use super::{Wallet, WalletError, WalletEvent, selection};
-use crate::index::{Extent, refund_reference};
+use crate::index::{Extent, IndexError, refund_reference};
 use crate::transfers::{Body, Order, Step};
 use crate::{Details, FoundPayment, Refund, TransferError, Transfers};
 
@@ -39,15 +47,25 @@ impl Wallet {
             .find(|it| (it.owner, it.asset) == (self.owner(), self.asset))
             .map(|it| it.coin);
         let (reference, deadline, call) = (refund_reference(id), self.deadline(), rand::random::<u128>());
+        let invoice_keys = self.keys().invoice_keys_paid_by(signed.payment(), self.asset);
+        // The index bounds the refunds of the main key by what that was paid, so another key's cannot add up with them.
+        let mut is_taken_over = first_coin.is_some();
         loop {
             in_time(deadline)?;
             let extent = self.catch_up_with_refunds(Some(timestamp_us), deadline).await?;
+            for &key in &invoice_keys {
+                self.note_refunds_from(key, id, timestamp_us, deadline).await?;
+            }
             let left = self.left_of(id, paid, deadline).await?;
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = self.output(owner, amount.ok_or(WalletError::RefundTooLarge { left })?);
             refuse_if_covered(timestamp_us, extent)?;
             if extent.may_lost_payments_return() {
                 return Err(WalletError::JustRestored);
+            }
+            if !std::mem::replace(&mut is_taken_over, true) {
+                self.take_over(signed.payment(), &invoice_keys, payee, call, deadline).await?;
+                continue;
             }
             let anchor = self.holdings.books.refund_anchor(first_coin, self.owner());
             // The index refunds no sale that paid only invoices' keys.
@@ -59,6 +77,50 @@ impl Wallet {
                 return Ok(refund);
             }
         }
+    }
+
+    /// A token that is only for the main key cannot see them.
+    pub(super) async fn note_refunds_from(
+        &mut self,
+        key: PublicKey,
+        sale: PaymentId,
+        timestamp_us: u64,
+        deadline: Instant,
+    ) -> Result<(), WalletError> {
+        let index = self.index(deadline).await?;
+        let refunds = async {
+            match index.refunds(Address(key), sale, timestamp_us).await {
+                Err(IndexError::Refused { code, .. }) if code == "other_owner" => Ok(Vec::new()),
+                refunds => refunds,
+            }
+        };
+        for refund in within(deadline, refunds).await? {
+            self.holdings.note_sent(&refund.reference, refund.id);
+        }
+        Ok(())
+    }
+
+    /// Returns once these keys can make no further refund of the sale. The index says so only when none is under way.
+    async fn take_over(
+        &mut self,
+        sale: &Payment,
+        keys: &BTreeSet<PublicKey>,
+        payee: Output,
+        call: u128,
+        deadline: Instant,
+    ) -> Result<(), WalletError> {
+        let unspent = Vec::from_iter(sale.coins().filter(|it| self.coins().contains(it)));
+        self.move_to_main_key(&unspent, deadline).await?;
+        for &key in keys {
+            match self.ask_for_refund(key, sale.id(), payee, call, deadline).await {
+                Err(WalletError::Transfer(TransferError::Refused { code, .. })) if code == "sale_moved" => {}
+                Ok(_) | Err(WalletError::Transfer(TransferError::Refused { .. })) => {
+                    return Err(WalletError::SpentAtInvoiceKey);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// `None` means that it must catch up and decide again.
@@ -88,7 +150,28 @@ impl Wallet {
         }
     }
 
-    /// One call gets one body for each amount, so that it does not wait for its own. `None` if the ledger has changed.
+    /// One call gets one body for each amount, so that it does not wait for its own.
+    async fn ask_for_refund(
+        &self,
+        from: PublicKey,
+        sale: PaymentId,
+        payee: Output,
+        call: u128,
+        deadline: Instant,
+    ) -> Result<Vec<Body>, WalletError> {
+        let refund = Refund { sale, amount: Some(payee.amount), to: Some(Address(payee.owner)) };
+        let details = Details { asset: self.asset, ..format!("{call:x} {}", payee.amount).into() };
+        let mut order = Order::refund(Address(from), refund, details)?;
+        let transfers = Transfers::new(self.client.clone(), self.index(deadline).await?);
+        match transfers.next_step(&mut order, deadline).await {
+            Ok(Step::Sign(bodies)) => Ok(bodies),
+            Ok(Step::Paid(_)) => Err(TransferError::WrongBody.into()),
+            Err(TransferError::InDoubt(why)) => Err(WalletError::RefundWaits(why)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// `None` if the ledger has changed.
     async fn body_of_refund(
         &mut self,
         sale: PaymentId,
@@ -96,16 +179,13 @@ impl Wallet {
         call: u128,
         deadline: Instant,
     ) -> Result<Option<Payment>, WalletError> {
-        let refund = Refund { sale, amount: Some(payee.amount), to: Some(Address(payee.owner)) };
-        let details = Details { asset: self.asset, ..format!("{call:x} {}", payee.amount).into() };
-        let mut order = Order::refund(Address(self.owner()), refund, details)?;
-        let transfers = Transfers::new(self.client.clone(), self.index(deadline).await?);
-        let bodies = match transfers.next_step(&mut order, deadline).await {
-            Ok(Step::Sign(bodies)) => bodies,
-            Ok(Step::Paid(_)) => return Err(TransferError::WrongBody.into()),
-            Err(TransferError::Refused { code, .. }) if code == "refund_exceeds_sale" => return Ok(None),
-            Err(TransferError::InDoubt(why)) => return Err(WalletError::RefundWaits(why)),
-            Err(error) => return Err(error.into()),
+        let bodies = match self.ask_for_refund(self.owner(), sale, payee, call, deadline).await {
+            Err(WalletError::Transfer(TransferError::Refused { code, .. }))
+                if code == "refund_exceeds_sale" =>
+            {
+                return Ok(None);
+            }
+            bodies => bodies?,
         };
         for Body { payment, payees } in bodies {
             // A coin that came after the search can still be received.
@@ -146,11 +226,12 @@ impl Wallet {
     }
 
     async fn left_of(&self, id: PaymentId, mut left: u64, deadline: Instant) -> Result<u64, WalletError> {
+        let keys = self.keys();
         for refund in self.earlier(&refund_reference(id), deadline).await? {
             let outputs = refund.outputs.as_ref().ok_or_else(|| refund.refusal())?.iter();
             left = left.saturating_sub(
                 outputs
-                    .filter(|it| it.owner != self.owner() && it.asset == self.asset)
+                    .filter(|it| !keys.has(it.owner) && it.asset == self.asset)
                     .map(|it| it.amount.get())
                     .sum(),
             );

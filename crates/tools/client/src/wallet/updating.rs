@@ -230,7 +230,7 @@ impl Wallet {
     }
 }
 
-async fn within<T>(
+pub(super) async fn within<T>(
     deadline: Instant,
     answer: impl Future<Output = Result<T, IndexError>>,
 ) -> Result<T, WalletError> {

@@ -39,6 +39,7 @@ pub(crate) struct Order {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Refund {
+    pub id: PaymentId,
     /// What the sale paid the owner.
     pub sale: u64,
     /// The payee gets all that is left, whatever its amount says.
@@ -77,6 +78,8 @@ pub(crate) enum Obstacle {
     KeyReused,
     /// The order has no payees.
     Unused,
+    /// The owner is an invoice's key, whose wallet has moved the sale's coin and now makes its refunds. None is under way.
+    Moved,
     ExceedsSale {
         left: u64,
     },
@@ -150,7 +153,9 @@ impl Verdict {
 
     /// Whether it is a refusal that is true only if the lane knows every live body.
     pub(super) fn denies_a_body(&self) -> bool {
-        matches!(self.obstacle, Obstacle::Short { .. } | Obstacle::Unused | Obstacle::ExceedsSale { .. })
-            && self.end_of_gaps().is_none()
+        matches!(
+            self.obstacle,
+            Obstacle::Short { .. } | Obstacle::Unused | Obstacle::Moved | Obstacle::ExceedsSale { .. }
+        ) && self.end_of_gaps().is_none()
     }
 }

@@ -10,6 +10,7 @@ use super::book::{Book, Fate};
 use super::pool::{self, MOST_COINS, Pool};
 use super::{MOST_PARTS, Obstacle, Order, Part, Refund, Verdict};
 
+const REFUND_UNDER_WAY: &str = "another refund of that payment is under way";
 const COINS_IN_USE: &str = "the owner's coins are in use by its other transfers";
 const PARTS_AT_ONCE: usize = 16;
 /// Most owners have few coins. For each transfer, two more are read.
@@ -173,7 +174,7 @@ fn sent(body: &Payment) -> u64 {
 /// A refund must fit beside every other that may yet be accepted, and is refused only for those that are.
 async fn amount_of(
     order: &Order,
-    Refund { sale, is_rest }: Refund,
+    Refund { id, sale, is_rest }: Refund,
     earlier: &[Want<'_>],
     book: &Book,
     snapshot: &mut Snapshot<'_>,
@@ -189,14 +190,15 @@ async fn amount_of(
             }
         }
     }
+    if snapshot.is_moved(order.account, id).await? {
+        return Ok(Err(if in_doubt > 0 { Obstacle::Wait(REFUND_UNDER_WAY) } else { Obstacle::Moved }));
+    }
     Ok(
         match Amount::new(if is_rest { left.min(i64::MAX as u64) } else { order.sum_of(0) })
             .filter(|it| it.get() <= left)
         {
             None => Err(Obstacle::ExceedsSale { left }),
-            Some(it) if it.get() > left.saturating_sub(in_doubt) => {
-                Err(Obstacle::Wait("another refund of that payment is under way"))
-            }
+            Some(it) if it.get() > left.saturating_sub(in_doubt) => Err(Obstacle::Wait(REFUND_UNDER_WAY)),
             Some(amount) => Ok(amount),
         },
     )

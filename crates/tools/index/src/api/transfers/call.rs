@@ -235,6 +235,11 @@ impl Call {
                 "the ledger has no such payment from others to the owner, in this asset",
             )
             .at_field("refund.payment"),
+            Obstacle::Moved => conflict(
+                "sale_moved",
+                "a wallet has moved that payment's coin to its main key, so refund with the wallet",
+            )
+            .at_field("refund.payment"),
             _ => conflict("key_reused", "this key has paid, or is paying, on other terms").at_field("key"),
         }
     }
@@ -276,7 +281,11 @@ impl Call {
                 .at_field("refund.address")
         })?;
         self.payees = [Output::new(payee, refund.amount.unwrap_or(sale)).of(asset)].into();
-        self.sale = Some(transfers::Refund { sale: sale.get(), is_rest: refund.amount.is_none() });
+        self.sale = Some(transfers::Refund {
+            id: refund.payment,
+            sale: sale.get(),
+            is_rest: refund.amount.is_none(),
+        });
         Ok(())
     }
 }
