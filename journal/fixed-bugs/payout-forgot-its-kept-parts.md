@@ -4,7 +4,7 @@ Subject: The index and webhooks
 
 - **Found by:** an independent tester of the index (a model).
 - **Outcome:** Fixed.
-- **Test:** `disasters::transfers`.
+- **Test:** `disasters::transfers`. With 1.2.0's program it fails at a receipt, and without its receipts it fails here: the key pays a shorter list.
 - **Cost:** On a restored ledger, each transfer of an owner who has ever paid a payout of several parts looks up 100 keys, and not one. [The decision](../decisions/payouts-as-a-whole.md#what-it-costs) has the figures.
 
 ## How it showed

@@ -60,8 +60,13 @@ async fn a_payout_with_a_gap_is_not_refused_and_names_its_paid_payees() {
     let (index, owner) = (index_on(&cluster, 0, &sqlite(&cluster, "index"), &[]), &cluster.alice);
     mint(&cluster, owner, &[1_000; 3], b"").await;
     let (wages, payees) = payout(owner, [1; 3]);
-    assert!(submit(&cluster, owner, &offers(&index, &wages).await[0]).await);
-    let [second, third] = offers(&index, &wages).await.try_into().unwrap();
+    let first = offers(&index, &wages).await;
+    assert!(submit(&cluster, owner, &first[0]).await);
+    // An index that is slow to learn a body's status offers that body again.
+    let later =
+        eventually("the later parts", async || Some(offers(&index, &wages).await).filter(|it| *it != first))
+            .await;
+    let [second, third] = later.try_into().unwrap();
     assert!(submit(&cluster, owner, &third).await);
     spend_by_hand(&cluster, second.inputs()).await;
     assert_eq!(balance(&index, owner.public()).await, 0);
