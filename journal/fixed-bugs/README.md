@@ -389,6 +389,7 @@
 - [`receive` failed, and yet took the invoice](receive-failed-and-took-the-invoice.md)
 - [Without a complete search, `receive` took a payment that another program had refunded](receive-missed-a-refund.md)
 - [`receive` said `received`, and then took that back](received-was-said-and-taken-back.md)
+- [Refunds from an invoice's key and from the wallet did not count each other](refund-from-an-invoice-key.md)
 - [A refund that was in doubt across a restore was accepted beside a second one](refund-in-doubt-across-a-restore.md)
 - [A wallet repeated a refund that a restore had lost in a new shard](refund-lost-in-a-new-shard.md)
 - [Python refunded a payment that a restore had lost](refund-of-a-lost-payment.md)
