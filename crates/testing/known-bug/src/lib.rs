@@ -7,6 +7,7 @@
 //! A bug is named by its entry in the journal: `"all-clocks-ahead"` means `journal/open-bugs/all-clocks-ahead.md`. So is a fault
 //! outside the fault model, whose entry is in `journal/limits`. Simulated runs and fault
 //! scenarios are marked in the Rust test that starts them. Python's tests have `known_bug`, in `tests/known_bug.py`.
+//! A script in the project's `tests/open-bugs` is marked by its name.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};

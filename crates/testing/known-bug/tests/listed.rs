@@ -1,4 +1,4 @@
-//! Holds the manual, the journal and the tests to one list of open bugs.
+//! Holds the README, the manual, the journal and the tests to one list of open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -44,16 +44,62 @@ fn marked(path: &Path) -> BTreeSet<String> {
     &between(&code, "known_bug(\"", "\"") | &between(&code, "known_bug_async(\"", "\"")
 }
 
-#[test]
-fn each_open_bug_and_limit_has_a_test_that_is_expected_to_fail() {
-    let tests = ["crates", "sdk/python/tests"].map(project);
-    assert_eq!(BTreeSet::from_iter(tests.iter().flat_map(|it| marked(it))), &open_bugs() | &limits());
+/// The bugs that have a script of their name.
+fn scripted() -> BTreeSet<String> {
+    let files = fs::read_dir(project("tests/open-bugs")).unwrap().map(|it| it.unwrap().file_name());
+    files
+        .filter_map(|it| Some(it.to_str()?.strip_suffix(".py")?.to_owned()))
+        .filter(|it| it != "run")
+        .collect()
+}
+
+fn untested() -> BTreeSet<String> {
+    entries("open-bugs", |entry| entry.contains("- **Test:** None yet."))
+}
+
+/// The open bugs and limits to which `text` links.
+fn linked(text: &str) -> BTreeSet<String> {
+    &between(text, "journal/open-bugs/", ".md)") | &between(text, "journal/limits/", ".md)")
+}
+
+/// Each section of a page, as its heading and its text.
+fn sections(page: &str) -> Vec<(String, String)> {
+    let text = fs::read_to_string(project(page)).unwrap();
+    let parts = text.split("\n## ").skip(1).map(|section| section.split_once('\n').unwrap());
+    parts.map(|(heading, text)| (heading.to_owned(), text.to_owned())).collect()
+}
+
+#[track_caller]
+fn assert_same(found: &BTreeSet<String>, wanted: &BTreeSet<String>) {
+    assert!(found == wanted, "missing: {:?}, and too many: {:?}", wanted - found, found - wanted);
 }
 
 #[test]
-fn the_known_issues_are_exactly_the_open_bugs() {
+fn each_open_bug_and_limit_has_a_test_that_is_expected_to_fail_or_says_that_it_has_none() {
+    let tests = ["crates", "sdk/python/tests"].map(project);
+    let tested = tests.iter().flat_map(|it| marked(it)).chain(scripted()).collect();
+    assert_same(&tested, &(&(&open_bugs() | &limits()) - &untested()));
+}
+
+#[test]
+fn the_known_issues_are_exactly_the_open_bugs_and_limits() {
     let page = fs::read_to_string(project("docs/known-issues.md")).unwrap();
-    assert_eq!(between(&page, "(../journal/open-bugs/", ".md)"), open_bugs());
+    assert_same(&linked(&page), &(&open_bugs() | &limits()));
+    let said_to_be_untested = page.lines().filter(|line| line.ends_with("*No test yet.*"));
+    assert_same(&said_to_be_untested.flat_map(linked).collect(), &untested());
+}
+
+#[test]
+fn the_readme_names_each_grave_bug_and_each_cause_of_the_others() {
+    const GRAVE: [&str; 3] = ["Lost data", "Wrong answers", "Security"];
+    let (_, readme) =
+        sections("README.md").into_iter().find(|(heading, _)| heading == "Known issues").unwrap();
+    let (grave, others): (Vec<_>, Vec<_>) =
+        sections("docs/known-issues.md").into_iter().partition(|(heading, _)| GRAVE.contains(&&**heading));
+    assert_eq!(grave.len(), GRAVE.len());
+    assert_same(&linked(&readme), &grave.iter().flat_map(|(_, text)| linked(text)).collect());
+    let anchors = others.iter().map(|(heading, _)| heading.to_lowercase().replace(',', "").replace(' ', "-"));
+    assert_same(&between(&readme, "(docs/known-issues.md#", ")"), &anchors.collect());
 }
 
 #[test]
