@@ -54,7 +54,7 @@
 - [A node reads only 2,000 old statuses a second](old-statuses-are-slow.md)
 - [A token with no rate limit can stop all requests about webhooks](one-locker-stops-webhook-requests.md)
 - [Four small requests can take 2 GB of the index's memory](one-request-fills-the-index.md)
-- [Only the exporter checks the archive's old files](only-the-exporter-checks-old-files.md)
+- [Without the exporter, old archived files are not checked within 30 days](only-the-exporter-checks-old-files.md)
 - [A node that was paused with its clocks answers a revoked token for up to 5 s](paused-node-serves-a-revoked-token.md)
 - [The index refuses `sslmode=verify-full`, and takes `host=… password=…` for the name of an SQLite file](postgres-settings-are-misread.md)
 - [A quiet audit compares only the sum of all assets](quiet-audit-mixes-assets.md)
@@ -65,11 +65,13 @@
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
 - [Behind a firewall that rejects, `node remove` succeeds while a node still trusts the removed certificate](removal-passes-a-rejecting-firewall.md)
 - [A restart can replay its log for 23 s](restarts-are-slow.md)
+- [After a restore, a wrong clock can let a wallet's copy take an invoice again](restore-needs-right-clocks.md)
 - [After a restore as root, nodes that run as `tollgate` cannot archive](restored-archive-is-not-writable.md)
 - [A restore forgets which signing keys were revoked](revoked-key-returns-after-a-restore.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
+- [Without witnesses, a salvage can miss that both holders of an ack have lost it](salvage-hides-a-double-loss.md)
 - [`import` and `freeze --from-file` refuse some ordinary files with a false cause](saved-files-are-refused.md)
 - [A second drain is taken though its zone lacks room, and never ends](second-drain-has-no-room.md)
 - [While a shard is over four minutes ahead, its coins are refused elsewhere](shard-that-is-ahead.md)
@@ -91,6 +93,7 @@
 - [A node with a slow clock serves expired tokens](tokens-go-by-one-clock.md)
 - [Every transfer can fail while the index is ready and no alert fires](transfers-fail-without-an-alert.md)
 - [After a long outage, transfers, balances and the wallet can stop until ledger time has caught up](transfers-stop-after-an-outage.md)
+- [A replica that gives up its state does not compare the entries that it has not applied](unapplied-entries-are-not-compared.md)
 - [If one shard is far wider than the others, all transfers stall for seconds at a time](unequal-shards-stall-transfers.md)
 - [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
 - [After an outage, `restore plan --until TIME` keeps payments that were made after TIME](until-keeps-later-payments.md)

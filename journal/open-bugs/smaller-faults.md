@@ -6,6 +6,6 @@
 
 A reviewer (a model) found it by reading the code and the manual.
 
-**Cause.** [The suspected faults](../untested.md) list these and others. A start on a full disk stops, and a stall of shared storage for 30 s ends every node on it. A freeze counts against the limit even for owners who are frozen already. Loading a dump needs a stopped index, and after two restores a webhook may get earlier payments too.
+**Cause.** [The suspected faults](../untested.md) list these and others. A start on a full disk stops, and a stall of shared storage for 30 s ends every node on it. A freeze counts against the limit even for owners who are frozen already. An early registration of an asset is refused. In a store whose creates can race, a change of a webhook can be overwritten for some seconds. Loading a dump needs a stopped index, and after two restores a webhook may get earlier payments too.
 
 **A possible fix, not tried.** Give each a test, and then an entry of its own.
