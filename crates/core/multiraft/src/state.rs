@@ -80,6 +80,11 @@ impl<M: StateMachine> AppliedState<M> {
         self.lineage.ending_in((self.applied, self.hash))
     }
 
+    /// About what the next checkpoint would free. Obsolete pages count, since a shard that drains its spool logs little.
+    pub fn freeable_bytes(&self) -> u64 {
+        self.log_bytes.max(self.machine.obsolete_page_bytes())
+    }
+
     pub fn header(&self) -> CheckpointHeader {
         let Self { applied: position, range, open_split, .. } = *self;
         CheckpointHeader {

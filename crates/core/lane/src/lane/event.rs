@@ -54,6 +54,7 @@ pub enum LaneEvent {
     /// bytes until it is next told.
     DiskSpace {
         is_full: bool,
+        free_bytes: u64,
         snapshot_room: Option<u64>,
     },
     /// Leaders hand over to followers on nodes that are clearly quicker.
@@ -112,9 +113,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
             LaneEvent::CursorFound(found) => self.outbox.extend(self.comparisons.finish(found.0, found.1)),
             LaneEvent::Memory(memory) => self.quotas.set_memory(memory),
-            LaneEvent::DiskSpace { is_full, snapshot_room } => {
+            LaneEvent::DiskSpace { is_full, free_bytes, snapshot_room } => {
                 self.spools.set_disk_full(is_full);
-                self.host.set_disk_full(is_full, snapshot_room);
+                self.host.set_disk_full(is_full, free_bytes, snapshot_room);
             }
             LaneEvent::Slowness(slowness) => self.slowness = Some(slowness),
             LaneEvent::UnfitToLead(is_unfit) => self.is_unfit_to_lead = is_unfit,

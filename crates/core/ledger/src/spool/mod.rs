@@ -122,6 +122,8 @@ pub struct Spool {
     captured_pages: u64,
     /// The size of the pages on disk that have been trimmed since the last checkpoint began.
     obsolete_bytes: u64,
+    /// The size of those that were trimmed before, which that checkpoint frees unless it is abandoned.
+    captured_obsolete_bytes: u64,
     /// A replay is on its way to a trim up to this position, so the pages before it need not be written.
     foreseen_trim: u64,
     /// The log has named a record beyond the end, so the leader that wrote it had another spool.
@@ -151,6 +153,7 @@ impl Spool {
             unwritten_bytes: 0,
             captured_pages: 0,
             obsolete_bytes: 0,
+            captured_obsolete_bytes: 0,
             foreseen_trim: 0,
             has_forked: false,
         }
@@ -377,7 +380,8 @@ impl Spool {
     /// The spool's pieces of a checkpoint, in order. They only name the full pages, whose contents [`Self::take_page`]
     /// then returns for writing.
     pub(crate) fn capture(&mut self) -> Vec<SpoolPiece> {
-        (self.captured_pages, self.obsolete_bytes) = (self.pages().end, 0);
+        self.captured_pages = self.pages().end;
+        self.captured_obsolete_bytes = std::mem::take(&mut self.obsolete_bytes);
         self.open.verify();
         let head = SpoolPiece::Head {
             front: self.front,
@@ -387,6 +391,10 @@ impl Spool {
         };
         let summaries = self.pages.make_contiguous().chunks(SUMMARIES_PER_PIECE);
         [head].into_iter().chain(summaries.map(|pages| SpoolPiece::Pages(pages.to_vec()))).collect()
+    }
+
+    pub(crate) fn abandon_capture(&mut self) {
+        self.obsolete_bytes += std::mem::take(&mut self.captured_obsolete_bytes);
     }
 
     pub(crate) fn restore(&mut self, piece: SpoolPiece) {
@@ -409,6 +417,20 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use super::*;
+
+    #[test]
+    fn an_abandoned_checkpoint_frees_no_page() {
+        let mut spool = Spool::new(IdRange::ALL, 0);
+        spool.open.push_payment(PaymentId([1; 32]), 5, &[7; 200]);
+        spool.close_page();
+        spool.capture();
+        let (_, page) = spool.take_page().unwrap();
+        spool.drop_pages_before(1);
+        spool.capture();
+        assert_eq!(spool.obsolete_bytes(), 0);
+        spool.abandon_capture();
+        assert_eq!(spool.obsolete_bytes(), page.len() as u64);
+    }
 
     #[test]
     fn a_bit_that_flips_in_memory_reaches_neither_the_archive_nor_the_disk() {

@@ -84,6 +84,7 @@ impl<H: History> ShardState<H> {
         self.captured.clear();
         self.freezes.iter_mut().for_each(|it| it.abandon_capture());
         self.coins.abandon_capture();
+        self.spool.abandon_capture();
     }
 
     pub fn restore_piece(&mut self, piece: &[u8]) {

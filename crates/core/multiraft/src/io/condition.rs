@@ -83,22 +83,28 @@ impl NodeCondition {
     }
 }
 
-/// What the disk has left for this lane's snapshots, until it is measured again.
+/// What the disk has left for this lane's checkpoints and snapshots, until it is measured again.
 #[derive(Default)]
 pub(crate) struct DiskRoom {
     is_full: bool,
+    free_bytes: u64,
     /// While this is unknown, snapshots may write nothing below the reserve.
     snapshot_bytes: Option<u64>,
 }
 
 impl DiskRoom {
-    pub fn new(is_full: bool, snapshot_bytes: Option<u64>) -> Self {
-        Self { is_full, snapshot_bytes }
+    pub fn new(is_full: bool, free_bytes: u64, snapshot_bytes: Option<u64>) -> Self {
+        Self { is_full, free_bytes, snapshot_bytes }
     }
 
     /// Whether the disk is below its reserve.
     pub fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    /// Whether a checkpoint of this size should be written only to make room. One that filled the disk would stop the node.
+    pub fn calls_for_checkpoint(&self, bytes: u64) -> bool {
+        self.is_full && bytes <= self.free_bytes / 2
     }
 
     /// How many more bytes snapshots may write.
@@ -119,9 +125,15 @@ fn a_short_delay_is_made_up_and_a_pause_is_only_counted() {
 }
 
 #[test]
+fn only_a_full_disk_calls_for_a_checkpoint_and_only_for_one_that_fits() {
+    let calls = |(is_full, bytes)| DiskRoom::new(is_full, 100, None).calls_for_checkpoint(bytes);
+    assert_eq!([(false, 10), (true, 10), (true, 90)].map(calls), [false, true, false]);
+}
+
+#[test]
 fn snapshots_use_up_only_room_that_is_known() {
     let left = [(false, None), (true, None), (true, Some(9)), (false, Some(3))].map(|(is_full, bytes)| {
-        let mut room = DiskRoom::new(is_full, bytes);
+        let mut room = DiskRoom::new(is_full, 0, bytes);
         room.take(4);
         room.left()
     });

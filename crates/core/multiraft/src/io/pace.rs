@@ -9,7 +9,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum AwaitedBy {
     Nobody,
-    /// Another checkpoint, which is urgent. This one goes at the highest rate.
+    /// Another checkpoint, which is urgent, or a disk that is full. This one goes at the highest rate.
     Checkpoint,
     /// A group that cannot commit until a pinned replica here has installed its snapshot. No limit on the rate applies.
     Payments,

@@ -17,6 +17,10 @@ use crate::{ReplicaTuning, StateMachine};
 
 /// A larger head start would upset the order in which a lane's replicas take turns, and the longest log sets the room for all.
 const MAX_HEAD_START_BYTES: u64 = 4 << 20;
+/// A shorter log is not worth a checkpoint even on a full disk, since an idle shard goes on logging the time.
+const LEAST_FREED_LOG_BYTES: u64 = 256 << 10;
+/// An urgency at which a checkpoint is due, whatever pages it has to write.
+const OVERDUE: f64 = 2.0;
 
 /// Writes a replica's own checkpoints, and keeps the last one while another replica fetches it.
 pub(super) struct Checkpoints<D> {
@@ -88,7 +92,13 @@ impl<D: Disk> Checkpoints<D> {
     }
 
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn urgency<M: StateMachine>(&self, now: Now, state: &AppliedState<M>, log: &RaftLog<D>) -> f64 {
+    pub fn urgency<M: StateMachine>(
+        &self,
+        now: Now,
+        state: &AppliedState<M>,
+        log: &RaftLog<D>,
+        room: &DiskRoom,
+    ) -> f64 {
         // Never take two checkpoints at one index. A fetch names a checkpoint by its index, and the second could be
         // divided into different pieces, so the fetch would have to begin again.
         if now < self.retain_until || log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied) {
@@ -97,24 +107,38 @@ impl<D: Disk> Checkpoints<D> {
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
             return f64::MAX;
         }
-        let allowance = state.machine.size_bytes() as f64 * self.tuning.log_to_state_ratio;
-        // Obsolete pages count too, or a shard that refuses payments for lack of disk would never free them.
-        let freed_bytes = state.log_bytes.max(state.machine.obsolete_page_bytes());
-        let urgency = freed_bytes as f64 / allowance.max(self.tuning.min_checkpoint_log_bytes as f64);
+        let (machine, freed_bytes) = (&state.machine, state.freeable_bytes() as f64);
+        let horizon_lag_s = machine.horizon().0.saturating_sub(state.restart_horizon.0);
+        // The shards of a full disk refuse payments, so nothing else would make a checkpoint due. The one that frees the most goes first.
+        let frees_room = machine.obsolete_page_bytes() > 0
+            || horizon_lag_s > 0
+            || state.log_bytes >= LEAST_FREED_LOG_BYTES;
+        if frees_room && room.calls_for_checkpoint(machine.size_bytes() + machine.unwritten_page_bytes()) {
+            return OVERDUE + freed_bytes;
+        }
+        let allowance = machine.size_bytes() as f64 * self.tuning.log_to_state_ratio;
+        let urgency = freed_bytes / allowance.max(self.tuning.min_checkpoint_log_bytes as f64);
         // A quiet shard's log grows too slowly to free its history in time, so a lagging horizon makes a checkpoint due.
         // It must not lower the urgency, or a busy neighbour would take every turn while this log grew without bound.
-        let horizon_lag_s = state.machine.horizon().0.saturating_sub(state.restart_horizon.0);
-        let due = checkpoint_due_at(state.machine.unwritten_page_bytes());
+        let due = checkpoint_due_at(machine.unwritten_page_bytes());
         if horizon_lag_s > self.tuning.max_horizon_lag_s { urgency.max(due) } else { urgency }
     }
 
-    pub fn begin<M: StateMachine>(&mut self, now: Now, draws: &mut Draws, state: &mut AppliedState<M>) {
+    pub fn begin<M: StateMachine>(
+        &mut self,
+        now: Now,
+        draws: &mut Draws,
+        state: &mut AppliedState<M>,
+        room: &DiskRoom,
+    ) {
         let header = state.header();
         self.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
         state.write_pages(self.group, &self.disk);
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
-        state.log_bytes = draws.random().random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
+        // On a full disk it would pass for something to free.
+        let most = if room.is_full() { 0 } else { MAX_HEAD_START_BYTES.min(state.log_bytes / 4) };
+        state.log_bytes = draws.random().random_range(0..=most);
         let stage = CaptureStage::Resting(now);
         let prefix = Some(state.lineage.to_prefix());
         self.capture = Some(Capture {

@@ -32,16 +32,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn checkpoint_urgency(&self, now: Now, log: &LogWriter) -> f64 {
+    pub fn checkpoint_urgency(&self, now: Now, log: &LogWriter, room: &DiskRoom) -> f64 {
         let is_idle =
             !self.is_removed() && !self.fetcher.is_fetching() && self.writes.is_recorded(log.synced());
         let state = self.state().filter(|_| is_idle && !self.has_forked());
-        state.map_or(0.0, |state| self.checkpoints.urgency(now, state, self.raft.store()))
+        state.map_or(0.0, |state| self.checkpoints.urgency(now, state, self.raft.store(), room))
     }
 
-    /// The sizes of what a restart would load and replay.
-    pub fn state_and_log_bytes(&self) -> (u64, u64) {
-        self.state().map_or((0, 0), |state| (state.machine.size_bytes(), state.log_bytes))
+    /// The sizes of what a checkpoint would write, and of what it would free.
+    pub fn state_and_freeable_bytes(&self) -> (u64, u64) {
+        self.state().map_or((0, 0), |state| (state.machine.size_bytes(), state.freeable_bytes()))
+    }
+
+    /// Drops the entries before the checkpoint, which were kept for a member that was behind. One that is still far behind will need a
+    /// snapshot, so a leader that cannot commit without it keeps them.
+    pub fn drop_kept_log(&mut self, now: Now, log: &mut LogWriter) {
+        let Some(checkpoint) = self.raft.store().checkpoint.as_ref().map(|it| it.position.index) else {
+            return;
+        };
+        let needed = self.copied_by_all(now);
+        let may_leave_behind = self.has_laggard(now)
+            && (self.raft.leader() != Some(self.id)
+                || self.leadership(now).is_some_and(|it| it.has_current_majority()));
+        let cut = if may_leave_behind { checkpoint } else { checkpoint.min(needed) };
+        if cut > self.raft.store().base().index && self.is_active() && !self.fetcher.is_fetching() {
+            reached("checkpoint: a full disk dropped a kept log");
+            self.raft.mut_store().truncate(cut);
+            log.push(LogWrite::Truncate(self.group, cut));
+            self.save(log);
+        }
     }
 
     /// The size of the pages that a checkpoint would have to write now.
@@ -49,13 +68,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state().map_or(0, |state| state.machine.unwritten_page_bytes())
     }
 
-    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws) {
+    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws, room: &DiskRoom) {
         assert!(
             !self.fetcher.is_fetching() && !self.is_capturing(),
             "a replica writes one checkpoint at a time"
         );
         let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
-        self.checkpoints.begin(now, draws, state);
+        self.checkpoints.begin(now, draws, state, room);
     }
 
     pub(super) fn abandon_capture(&mut self) {

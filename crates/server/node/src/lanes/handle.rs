@@ -86,7 +86,7 @@ impl Lanes {
     pub fn set_disk(&self, usage: DiskUsage, is_full: bool, snapshot_room: u64) {
         self.tell_all(|| LaneEvent::DiskUsage(usage));
         let snapshot_room = Some(snapshot_room / self.0.len() as u64);
-        self.tell_all(|| LaneEvent::DiskSpace { is_full, snapshot_room });
+        self.tell_all(|| LaneEvent::DiskSpace { is_full, free_bytes: usage.free_bytes, snapshot_room });
     }
 
     pub fn set_slowness(&self, slowness: OwnSlowness) {

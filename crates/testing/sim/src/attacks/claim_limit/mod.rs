@@ -4,6 +4,7 @@
 
 mod copies_and_rivals;
 mod failover;
+mod freeing_disks;
 mod full_disks;
 mod hung_disks;
 mod narrow_links;
