@@ -1,6 +1,7 @@
 //! One reader of the feed, whose payments go to the follower's store.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use tollgate_client::Endpoint;
 use tollgate_client::feed::{Accepted, FeedCursor, FeedError, FeedPlace, FeedReader, OwnerFilter};
 
 use super::Follower;
+use super::shortage::Shortage;
 
 /// With the size of a file, this bounds the memory. Beyond it the copier falls behind.
 const WRITES_AT_ONCE: usize = 16;
@@ -18,6 +20,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Copier {
     store: Store,
+    shortage: Arc<Shortage>,
     reader: FeedReader,
     /// Earlier epochs are all in the archive, so their payments are left out.
     first_epoch: u32,
@@ -52,6 +55,7 @@ impl Copier {
     pub fn new(
         follower: &Follower,
         endpoints: &[Endpoint],
+        shortage: Arc<Shortage>,
         cursor: FeedCursor,
         first_epoch: u32,
     ) -> Result<Self> {
@@ -59,6 +63,7 @@ impl Copier {
         write_time.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             store: follower.store.clone(),
+            shortage,
             reader: FeedReader::new(endpoints.to_vec(), cursor.clone(), OwnerFilter::default())?
                 .skipping_archived(),
             first_epoch,
@@ -76,7 +81,7 @@ impl Copier {
         self.reader.cursor()
     }
 
-    /// The store has confirmed every payment that was read before this cursor.
+    /// The store has confirmed every payment that was read before this cursor, unless it was too old to keep.
     pub fn stored(&self) -> &FeedCursor {
         self.unfinished.front().map_or(&self.handed_over, |write| &write.before)
     }
@@ -134,11 +139,17 @@ impl Copier {
         self.writes_begun += 1;
         self.unfinished.push_back(Write { number, began: Instant::now(), before: self.handed_over.clone() });
         let to = Tails::of(self.store.clone(), ledger, batch.epoch);
+        let shortage = self.shortage.clone();
         self.writes.spawn(async move {
-            while let Err(error) = to.write_while_mounted(&batch.tails, batch.latest).await {
+            while !shortage.has_expired(ledger, batch.epoch, batch.latest) {
+                let Err(error) = to.write_while_mounted(&batch.tails, batch.latest).await else {
+                    return number;
+                };
                 tracing::warn!("cannot write to the store, and will try again: {error}");
+                shortage.note_failed_write();
                 sleep(RETRY_AFTER).await;
             }
+            tracing::warn!("leaving out payments that have grown older than `--keep` while the store failed");
             number
         });
     }

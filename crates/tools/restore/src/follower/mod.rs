@@ -8,10 +8,12 @@
 //! Where to read is decided by cursors and ledger time alone. That lags after a stop, so no clock can stand in for it.
 
 mod copier;
+mod shortage;
 mod upkeep;
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,6 +26,7 @@ use tollgate_export::show_time;
 use tollgate_topology::IdRange;
 
 use self::copier::Copier;
+use self::shortage::{Relief, Shortage};
 
 /// Several intervals between uploads, so that even a short `keep_for` leaves no gap after the archive.
 const LEAST_READ_BACK: Duration = Duration::from_secs(60);
@@ -43,6 +46,7 @@ pub struct Follower {
 struct Following<'a> {
     follower: &'a Follower,
     endpoints: Vec<Endpoint>,
+    shortage: Arc<Shortage>,
     /// The saved cursors that have not been tried. `None` until the store has answered.
     untried: Option<Vec<FeedCursor>>,
     main: Option<Copier>,
@@ -74,8 +78,11 @@ impl Follower {
     pub async fn run(&self, endpoints: Vec<Endpoint>) -> Result<Infallible> {
         Tails::note_mounted(&self.store).await?;
         let stored = watch::Sender::new(FeedCursor::default());
+        let shortage = Arc::<Shortage>::default();
+        let relief = Relief::new(&shortage, endpoints.clone(), self.keep_for);
         let following = Following {
             follower: self,
+            shortage: shortage.clone(),
             endpoints,
             untried: None,
             main: None,
@@ -86,7 +93,7 @@ impl Follower {
         tokio::select! {
             refusal = following.run(&stored) => refusal,
             never = upkeep::save_cursors(&self.store, stored.subscribe()) => Ok(never),
-            never = upkeep::tidy(&self.store, self.keep_for, stored.subscribe()) => Ok(never),
+            never = upkeep::tidy(&self.store, self.keep_for, relief, stored.subscribe()) => Ok(never),
         }
     }
 }
@@ -120,7 +127,7 @@ impl Following<'_> {
     }
 
     fn copier(&self, cursor: FeedCursor, first_epoch: u32) -> Result<Copier> {
-        Copier::new(self.follower, &self.endpoints, cursor, first_epoch)
+        Copier::new(self.follower, &self.endpoints, self.shortage.clone(), cursor, first_epoch)
     }
 
     fn send_scout(&mut self, due: Instant) -> Result<()> {

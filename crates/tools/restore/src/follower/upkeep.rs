@@ -8,6 +8,8 @@ use tokio::time::{Instant, sleep};
 use tollgate_archive::{Store, Tails};
 use tollgate_client::feed::FeedCursor;
 
+use super::shortage::Relief;
+
 /// Well below the interval between uploads, so that the saved cursor is nearly always still in the spools.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const UPKEEP_EVERY: Duration = Duration::from_secs(30);
@@ -52,22 +54,22 @@ pub(super) async fn save_cursors(store: &Store, mut stored: watch::Receiver<Feed
 pub(super) async fn tidy(
     store: &Store,
     keep_for: Duration,
+    mut relief: Relief<'_>,
     mut stored: watch::Receiver<FeedCursor>,
 ) -> Infallible {
     let mut deleted_at: Option<Instant> = None;
     loop {
         let (tails, cursor) = latest(store, &mut stored).await;
-        let upkeep = async {
-            tails.write(&[], cursor.complete_until()).await?;
-            if deleted_at.is_some_and(|it| it.elapsed() < keep_for / DELETIONS_PER_KEEP) {
-                return Ok(());
-            }
+        let warn = |error| tracing::warn!("cannot use the store: {error}");
+        // A store that is full refuses this, and needs the deletion all the more.
+        tails.write(&[], cursor.complete_until()).await.unwrap_or_else(warn);
+        if deleted_at.is_none_or(|it| it.elapsed() >= keep_for / DELETIONS_PER_KEEP) {
             deleted_at = Some(Instant::now());
+            let time = super::earlier_by(relief.present(&cursor).await, keep_for);
             // After a stop, ledger time runs faster than any clock. So a file must be old by both.
             let written = SystemTime::now().checked_sub(keep_for).unwrap_or(SystemTime::UNIX_EPOCH);
-            tails.delete_before(super::earlier_by(cursor.complete_until(), keep_for), written).await
-        };
-        upkeep.await.unwrap_or_else(|error| tracing::warn!("cannot use the store: {error}"));
+            tails.delete_before(time, written).await.unwrap_or_else(warn);
+        }
         _ = tokio::time::timeout(UPKEEP_EVERY, stored.wait_for(|it| it.epoch() != cursor.epoch())).await;
     }
 }
