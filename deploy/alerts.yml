@@ -41,7 +41,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: A node is out of memory for coins, or its disk is too full or too slow for its spools, and payments are told to retry.
+          summary: A node is out of memory for coins, or its disk is nearly full, and payments are told to retry.
 
       - alert: TollgateQuotaReached
         expr: |

@@ -136,6 +136,8 @@ pub enum LaneMessage {
         parts: Vec<(GroupId, Vec<(u64, ShardReply)>)>,
         has_backpressure: bool,
     },
+    /// Since format 28. Like `Full`, but sent while the node's disk cannot take the pages of its spools quickly enough.
+    DiskSlow(GroupId),
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -203,6 +205,7 @@ impl LaneMessage {
             | Self::Recall { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
+            | Self::DiskSlow(group)
             | Self::Room(group, _)
             | Self::Diverged(group, _)
             | Self::Witness(group, _)
@@ -236,7 +239,7 @@ impl LaneMessage {
             Self::Directory { .. } | Self::DirectoryDetour { .. } | Self::Full(_) | Self::DiskFull(_) => {
                 false
             }
-            Self::Witness(..) | Self::Witnessed(..) | Self::Room(..) => false,
+            Self::Witness(..) | Self::Witnessed(..) | Self::Room(..) | Self::DiskSlow(_) => false,
             Self::Errand(_) | Self::ErrandDone(..) => false,
             _ => true,
         }

@@ -1,6 +1,6 @@
 //! What a lane tells its shards about their memory for coins: whether it is full, and the quotas of clients.
 //!
-//! A follower must apply whatever its leader accepts. So a shard is full as soon as any of its nodes is, and its quota goes by the node
+//! A follower must apply whatever its leader accepts. So a shard is full as soon as any of its voters is, and its quota goes by the voter
 //! with the least room.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,13 +78,13 @@ impl Quotas {
     }
 
     pub fn is_full(&self, group: GroupId, routes: &[Route]) -> bool {
-        self.memory.is_full() || self.full.have_member_of(group, routes)
+        self.memory.is_full() || self.full.have_voter_of(group, routes)
     }
 
     pub fn of(&self, group: GroupId, routes: &[Route]) -> CoinQuota {
         CoinQuota {
             clients: self.clients.clone(),
-            room_percent: self.others.of_members(group, routes).fold(self.room_percent, u8::min).into(),
+            room_percent: self.others.of_voters(group, routes).fold(self.room_percent, u8::min).into(),
         }
     }
 }

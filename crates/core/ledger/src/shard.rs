@@ -307,6 +307,11 @@ impl<H: History> Shard<H> {
         self.uploader.yields = is_lane_busy;
     }
 
+    /// While this is set, a leader begins no payment, and says that it is overloaded.
+    pub fn set_disks_slow(&mut self, are_slow: bool) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.capacity.are_disks_slow = are_slow);
+    }
+
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {

@@ -215,7 +215,7 @@ reasons!(RetryReason {
     Overloaded = "overloaded", "the cluster has more work than it can take";
     RateLimited = "rate_limited", "this client is over its rate limit";
     NoMajority = "no_majority", "a shard that is needed cannot be reached or has no majority";
-    LedgerFull = "ledger_full", "a node has no memory for more coins, or its disk is too full or too slow for payments that wait for the archive";
+    LedgerFull = "ledger_full", "a node has no memory for more coins, or its disk is nearly full";
     ShuttingDown = "shutting_down", "this node is stopping; use another endpoint";
     NotValidating = "not_validating", "this node is still starting, or only holds shards; use another endpoint";
     ArchiveUnavailable = "archive_unavailable", "only the archive can answer, and it is busy or cannot be read";

@@ -42,13 +42,15 @@ pub struct Watch {
 
 impl Watch {
     pub async fn run(self) {
-        let (mut other_bytes_per_replica, mut was_too_slow) = (0, false);
+        let (mut other_bytes_per_replica, mut was_too_slow, mut has_kept_up) = (0, false, false);
         for round in 0.. {
             let replicas = self.lanes.stats().await.replicas;
             let (free_bytes, reserve_bytes) = self.measure_disk();
-            // A checkpoint may queue many pages for a moment, but only a spool that spills goes on adding them.
+            // A start or a checkpoint may queue many pages at once, but only a spool that spills goes on adding them.
+            let is_behind = self.storage.is_behind_with_pages();
+            has_kept_up |= !is_behind;
             let is_too_slow =
-                self.storage.is_behind_with_pages() && replicas.iter().any(|it| it.shard.spool.is_spilling);
+                has_kept_up && is_behind && replicas.iter().any(|it| it.shard.spool.is_spilling);
             let snapshot_room = free_bytes.saturating_sub(KEPT_FROM_SNAPSHOTS_BYTES.min(reserve_bytes / 2));
             if round % COUNT_FILES_EVERY_NTH == 0 {
                 let storage = self.storage.clone();
@@ -63,7 +65,7 @@ impl Watch {
                 bytes_per_checkpoint_byte: 1 + besides,
                 other_bytes_per_replica,
             };
-            self.lanes.set_disk(usage, is_too_slow || free_bytes < reserve_bytes, snapshot_room);
+            self.lanes.set_disk(usage, is_too_slow, snapshot_room);
             let mut alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
             if is_too_slow {
                 let message = raise_slow_disk(&mut alarms, self.id, &self.name);
@@ -126,13 +128,13 @@ impl Watch {
     }
 }
 
-/// Says why a node that has memory and free disk refuses payments. It is no full disk to the directory, which would move replicas.
+/// Says why a node that has memory and free disk may hold back payments. It is no full disk to the directory, which would move replicas.
 fn raise_slow_disk(alarms: &mut Vec<Alarm>, id: NodeId, me: &str) -> String {
     let (kind, message) = (
         AlarmKind::ArchiveBehind,
         format!(
-            "payments wait at {me} for the archive, and its disk cannot take them quickly enough, so its shards answer \
-             `ledger_full`. Speed up the stores or the disk"
+            "payments wait at {me} for the archive, and its disk cannot take them quickly enough. A shard answers \
+             `overloaded` while most of its disks are like that. Speed up the stores or the disk"
         ),
     );
     alarms.retain(|it| it.kind != kind);
@@ -151,7 +153,7 @@ fn a_disk_that_is_too_slow_for_the_spools_is_named_in_place_of_their_lateness() 
         assert!(
             alarms
                 .iter()
-                .any(|it| it.kind == AlarmKind::ArchiveBehind && it.message.contains("`ledger_full`"))
+                .any(|it| it.kind == AlarmKind::ArchiveBehind && it.message.contains("`overloaded`"))
         );
     }
 }

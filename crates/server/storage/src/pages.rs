@@ -62,8 +62,7 @@ impl PageBacklog {
         Self { bytes: Mutex::new(0), shrunk: Condvar::new(), most_bytes }
     }
 
-    /// Blocks while the backlog is full. That paces a replay, or a follower that catches up, neither of which can refuse
-    /// its entries.
+    /// Blocks while the backlog is full. That paces a replay, and whatever else has committed entries to apply.
     pub fn add(&self, bytes: usize) {
         let mut waiting = self.bytes.lock();
         self.shrunk.wait_while(&mut waiting, |waiting| *waiting >= self.most_bytes);
@@ -75,7 +74,11 @@ impl PageBacklog {
         self.shrunk.notify_all();
     }
 
-    /// True well before it is full, so that new payments are refused before a lane has to wait.
+    pub fn is_half_full(&self) -> bool {
+        *self.bytes.lock() > self.most_bytes / 2
+    }
+
+    /// True well before it is half full, so that a shard whose disks are all slow holds back payments before its followers drop entries.
     pub fn is_long(&self) -> bool {
         *self.bytes.lock() > self.most_bytes / 4
     }

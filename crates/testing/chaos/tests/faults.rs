@@ -45,7 +45,7 @@ scenarios! {
     old_disk empty_disk corrupt_disk full_disk slow_disk clock_jump mixed rolling_restart rolling_upgrade relays http
     scale_out scale_in heal reshard_faults feed index transfers archive_outage store_and_node old_ledger
     zone_and_store loss_and_restart last_second witness_faults witness_loss witness_old_disk issuer_rotation
-    team_leaders regions needed_laggard
+    team_leaders regions needed_laggard outage_and_restarts
 }
 
 #[tokio::test]

@@ -260,6 +260,7 @@ impl World {
             Fault::FullDisk => {
                 self.archive.down_until = self.archive.down_until.max(time + outage);
                 self.feed_all(victim, || SimInput::DiskLow(u64::MAX));
+                self.feed_all(victim, || SimInput::DiskSlow(true));
                 self.later(outage, FaultStep::FreeDisk(victim));
             }
             Fault::ClockLeap => {
@@ -394,7 +395,10 @@ impl World {
                 self.feed_all(server, || SimInput::Memory(MemoryUsage::default()))
             }
             FaultStep::CorrectClock(server) => self.servers[server].clock_error.jump_s = 0,
-            FaultStep::FreeDisk(server) => self.feed_all(server, || SimInput::DiskFull(false)),
+            FaultStep::FreeDisk(server) => {
+                self.feed_all(server, || SimInput::DiskFull(false));
+                self.feed_all(server, || SimInput::DiskSlow(false));
+            }
             FaultStep::QuickenDisk(server) => self.delay_syncs(server, Duration::ZERO),
             FaultStep::Heal(healed) => _ = self.cuts.extract_if(.., |cut| *cut == healed).next(),
         }

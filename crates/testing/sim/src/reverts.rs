@@ -183,6 +183,7 @@ impl World {
         // The node measures these again, and the faults behind them may be over.
         self.feed_all(server, || SimInput::Memory(Default::default()));
         self.feed_all(server, || SimInput::DiskFull(false));
+        self.feed_all(server, || SimInput::DiskSlow(false));
         self.delay_syncs(server, self.servers[server].sync_delay);
     }
 }

@@ -57,6 +57,8 @@ pub enum LaneEvent {
         free_bytes: u64,
         snapshot_room: Option<u64>,
     },
+    /// Whether the disk cannot take the pages of the spools quickly enough.
+    DiskSlow(bool),
     /// Leaders hand over to followers on nodes that are clearly quicker.
     Slowness(OwnSlowness),
     /// While this is set, the node's replicas count as slower than any others, and so lead only if no other can.
@@ -117,6 +119,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.spools.set_disk_full(is_full);
                 self.host.set_disk_full(is_full, free_bytes, snapshot_room);
             }
+            LaneEvent::DiskSlow(is_slow) => self.spools.set_disk_slow(is_slow),
             LaneEvent::Slowness(slowness) => self.slowness = Some(slowness),
             LaneEvent::UnfitToLead(is_unfit) => self.is_unfit_to_lead = is_unfit,
             LaneEvent::SavedViewVersion(version) => self.report.saved_view_version = version,

@@ -35,13 +35,15 @@ pub(crate) struct Capacity {
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.
     pub queued_outputs: u64,
-    /// True if some replica's disk is below its reserve. No payment at all is then admitted, since each adds history.
+    /// True if some voter's disk is below its reserve. No payment at all is then admitted, since each adds history.
     pub is_disk_full: bool,
+    /// True if no majority can write the pages of its spools quickly enough.
+    pub are_disks_slow: bool,
 }
 
 impl Capacity {
     pub fn new(ceiling: Ceiling, is_disk_full: bool) -> Self {
-        Self { ceiling, queued_outputs: 0, is_disk_full }
+        Self { ceiling, queued_outputs: 0, is_disk_full, are_disks_slow: false }
     }
 
     #[inline]

@@ -538,7 +538,8 @@ impl Proposer {
             _ => 4,
         };
         let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
-        let is_backed_up = share == 1 && self.drain.is_backed_up(self.queue.bytes());
+        let is_backed_up =
+            share == 1 && (self.capacity.are_disks_slow || self.drain.is_backed_up(self.queue.bytes()));
         (is_new && (is_backed_up || self.queue.bytes() >= share * room)).then_some(RetryReason::Overloaded)
     }
 

@@ -39,7 +39,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         sender: Start,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
-        if !self.is_active() {
+        if !self.is_active() || self.would_choke_on(&message) {
             return;
         }
         match self.witnessing.admit((&mut self.raft, self.lifecycle.state()), &mut message, compared) {
@@ -84,6 +84,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         } else if let Some(message) = self.early_votes.screen(self.raft.term(), message) {
             self.raft.step(message);
         }
+    }
+
+    /// A follower whose disk is far behind with its pages drops new entries, which its leader sends again. So it only falls behind, and
+    /// its lane does not wait for the disk.
+    fn would_choke_on(&self, message: &Message) -> bool {
+        message.msg_type == MessageType::MsgAppend
+            && !message.entries.is_empty()
+            && self.state().is_some_and(|state| !state.machine.pages().is_empty())
+            && self.raft.store().disk().is_choked()
     }
 
     /// A voter's disk is [slow](super::hung_disk), and the candidate keeps its term meanwhile.

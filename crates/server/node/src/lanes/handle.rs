@@ -83,8 +83,10 @@ impl Lanes {
         self.tell_all(|| LaneEvent::Traffic(Box::new(traffic)));
     }
 
-    pub fn set_disk(&self, usage: DiskUsage, is_full: bool, snapshot_room: u64) {
+    pub fn set_disk(&self, usage: DiskUsage, is_slow: bool, snapshot_room: u64) {
         self.tell_all(|| LaneEvent::DiskUsage(usage));
+        self.tell_all(|| LaneEvent::DiskSlow(is_slow));
+        let is_full = usage.free_bytes < usage.reserve_bytes;
         let snapshot_room = Some(snapshot_room / self.0.len() as u64);
         self.tell_all(|| LaneEvent::DiskSpace { is_full, free_bytes: usage.free_bytes, snapshot_room });
     }

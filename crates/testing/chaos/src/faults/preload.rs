@@ -17,6 +17,8 @@ pub const SHIFTED_CLOCK: &str = include_str!("clock.c");
 pub const HELD_FILES: &str = include_str!("held_files.c");
 /// Lengthens every sync by a number of milliseconds.
 pub const SLOW_SYNCS: &str = include_str!("slow_syncs.c");
+/// Like [`SLOW_SYNCS`], but only for checkpoints and the pages of spools.
+pub const SLOW_FILES: &str = concat!("#define THREAD \"files\"\n", include_str!("slow_syncs.c"));
 
 pub struct PreloadedFault {
     folder: PathBuf,

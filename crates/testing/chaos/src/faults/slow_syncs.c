@@ -1,14 +1,21 @@
 // Preloaded into a node, this makes each of its syncs take longer.
 //
 // FAULT_SIZE_FILE names a file of eight bytes: a number of milliseconds, in the machine's byte order.
+// If THREAD is defined, only threads with that in their name are slowed.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#ifndef THREAD
+#define THREAD ""
+#endif
 
 static const volatile int64_t *delay_ms;
 
@@ -21,7 +28,9 @@ __attribute__((constructor)) static void map_delay(void) {
 }
 
 static int sync_late(long call, int file) {
-    if (*delay_ms > 0) usleep(1000 * *delay_ms);
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (*delay_ms > 0 && strstr(thread, THREAD)) usleep(1000 * *delay_ms);
     return syscall(call, file);
 }
 

@@ -26,6 +26,7 @@ mod mixed;
 mod needed_laggard;
 mod no_majority;
 mod old_ledger;
+mod outage_and_restarts;
 mod partition;
 mod pause;
 mod regions;
@@ -82,6 +83,7 @@ pub const ALL: &[Scenario] = &[
     hot::slow_disk::SCENARIO,
     archive_outage::SCENARIO,
     archive_outage::STORE_AND_NODE,
+    outage_and_restarts::SCENARIO,
     clock_jump::SCENARIO,
     old_ledger::SCENARIO,
     mixed::SCENARIO,

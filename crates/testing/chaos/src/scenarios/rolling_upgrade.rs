@@ -109,7 +109,7 @@ fn processes_in(harness: &mut Harness, zone: usize) -> impl Iterator<Item = &mut
     harness.cluster.processes().filter(move |it| it.zone == name)
 }
 
-async fn stop_zone(harness: &mut Harness, zone: usize) -> Result<()> {
+pub(super) async fn stop_zone(harness: &mut Harness, zone: usize) -> Result<()> {
     await_restartable(harness).await?;
     harness.fault(format_args!("stop zone {}", zone + 1));
     processes_in(harness, zone).for_each(|it| it.terminate());
@@ -121,7 +121,7 @@ async fn stop_zone(harness: &mut Harness, zone: usize) -> Result<()> {
 }
 
 /// The status must then show the build.
-async fn start_zone(harness: &mut Harness, zone: usize, binary: &Path) -> Result<()> {
+pub(super) async fn start_zone(harness: &mut Harness, zone: usize, binary: &Path) -> Result<()> {
     let version = String::from_utf8(Command::new(binary).arg("--version").output()?.stdout)?;
     let build = version.split(' ').nth(1).context("that build gives no version")?;
     processes_in(harness, zone).for_each(|it| it.binary = binary.into());
@@ -138,7 +138,7 @@ async fn start_zone(harness: &mut Harness, zone: usize, binary: &Path) -> Result
     harness.wait_until(shows_another).await.map(drop)
 }
 
-async fn await_restartable(harness: &mut Harness) -> Result<()> {
+pub(super) async fn await_restartable(harness: &mut Harness) -> Result<()> {
     let why_not =
         async |it: &Harness| Some(it.operator.nodes[2].check_restartable().await.err()?.to_string());
     harness.wait_until(why_not).await.map(drop)

@@ -7,7 +7,7 @@ use std::fs;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_lane::LaneMessage;
 use tollgate_sim::{Scenario, sample_messages};
-use tollgate_topology::FORMAT;
+use tollgate_topology::{FORMAT, GroupId};
 use tollgate_witness_rules::{MarkReply, MarkRequest};
 
 fn path(format: u16) -> String {
@@ -52,10 +52,13 @@ fn check(format: u16) {
 #[test]
 #[ignore = "it rewrites the golden bytes"]
 fn record() {
-    let samples = sample_messages(|| {
+    let mut samples = sample_messages(|| {
         (0..12).for_each(|seed| _ = Scenario::Storm.run(seed));
         _ = Scenario::Teams.run(0);
     });
+    // The sampler passes over a message that has no name but its own.
+    let disk_slow = borsh::to_vec(&LaneMessage::DiskSlow(GroupId::shard(0, 0))).unwrap();
+    samples.push(tollgate_sim::Sample { kind: "LaneMessage", bytes: disk_slow });
     let line = |it: &tollgate_sim::Sample| {
         format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes))
     };

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
 use tollgate_payment::ClientRequest;
-use tollgate_topology::{ChangeKind, NodeId};
+use tollgate_topology::{ChangeKind, NodeId, OwnSlowness};
 
-use super::{TURN, run};
+use super::{TURN, run, run_with};
 use crate::attacks::script::{AttackScript, SHARD};
+use crate::mix::Mix;
 use crate::server::SimInput;
 
 /// Either survivor may be elected, and payments keep coming meanwhile.
@@ -105,4 +106,73 @@ fn the_full_disk_of_a_former_member_stops_no_payments() {
         script.pay(leader);
     };
     (0..4).for_each(|seed| run(seed, play));
+}
+
+#[test]
+fn a_learner_without_disk_or_memory_stops_no_payments() {
+    let memory = MemoryUsage { used_bytes: 1 << 30, limit_bytes: 1 << 30 };
+    for input in [SimInput::DiskLow(u64::MAX), SimInput::Memory(memory)] {
+        run(0, |script| {
+            let ([leader, _, leaving], [learner, _, _]) = (script.members(), script.outsiders());
+            script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
+            script.wait_for("the snapshot", |script| script.has_reached("snapshot: initialized a replica"));
+            // It hears no more, and so is not promoted.
+            script.cut_one_way(leader, learner);
+            script.world.feed_all(script.server(learner), || input.clone());
+            script.wait(Duration::from_secs(1));
+            let mint = script.new_mint();
+            script.ask(leader, ClientRequest::Submit(mint.clone()));
+            script.wait(Duration::from_secs(1));
+            assert!(script.membership(SHARD).learner().is_some(), "the script needs a learner");
+            assert!(script.is_accepted(mint.id()), "a learner has stopped a payment");
+        });
+    }
+}
+
+#[test]
+fn slow_disks_hold_back_payments_only_if_no_majority_is_left_and_are_not_called_full() {
+    for (slow, is_accepted) in [(&[0][..], true), (&[2], true), (&[0, 1], false), (&[1, 2], false)] {
+        run(0, |script| {
+            let members @ [leader, ..] = script.members::<3>();
+            let set_slow = |script: &mut AttackScript, is_slow| {
+                for &member in slow {
+                    script.world.feed_all(script.server(members[member]), || SimInput::DiskSlow(is_slow));
+                }
+            };
+            set_slow(script, true);
+            script.wait(Duration::from_secs(1));
+            let mint = script.new_mint();
+            script.ask(leader, ClientRequest::Submit(mint.clone()));
+            script.wait(Duration::from_secs(1));
+            assert_eq!(script.is_accepted(mint.id()), is_accepted, "with {slow:?} slow");
+            assert!(!script.has_reached("spool: a payment refused for lack of disk"));
+            set_slow(script, false);
+            script.pay(leader);
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_disk_is_choked_with_pages_hands_over_and_only_falls_behind() {
+    let tune = |mix: &mut Mix| mix.tuning.ledger.spool.page_bytes = 200;
+    run_with(0, tune, |script| {
+        let members @ [choked, other, _] = script.members();
+        script.world.archive.down_until = Duration::MAX;
+        for node in members {
+            script.world.feed_all(script.server(node), || SimInput::Slowness(OwnSlowness::default()));
+        }
+        (0..5).for_each(|_| _ = script.pay(other));
+        let drive = script.world.servers[script.server(choked)].drive.clone();
+        drive.borrow_mut().is_choked = true;
+        script.wait_for("the handover", |script| !script.leads(choked));
+
+        script.wait(Duration::from_secs(1));
+        let stored = drive.borrow().durable_index(SHARD);
+        [choked, other].into_iter().for_each(|node| _ = script.pay(node));
+        assert_eq!(drive.borrow().durable_index(SHARD), stored, "it has taken more entries");
+
+        drive.borrow_mut().is_choked = false;
+        let applied = script.applied(SHARD);
+        script.wait_for("it to catch up", |_| drive.borrow().durable_index(SHARD) >= applied);
+    });
 }
