@@ -92,6 +92,7 @@
 - [Bytes in the log](log-entries.md)
 - [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)
 - [A log that overwrites](overwritten-log.md)
+- [A disk that is too slow for its pages holds up only its own node](slow-disks-and-pages.md)
 - [Small files and power cuts](small-files.md)
 - [Writing the log once](stamped-log.md)
 - [The syncs between a leader's death and a claim's end](syncs-after-a-death.md)

@@ -108,5 +108,5 @@ shard has 24 MiB of them. It is then written once, as a file that checkpoints re
 promptly never reaches a node's disk outside the log, and a long outage costs disk in proportion to its length, but no more memory
 and no rewriting.
 
-If a replica's disk is below its reserve, whatever has filled it, or more than 32 MiB of pages wait for that disk, the shard answers new Claims and Commits with `ledger_full`. It goes on with
+[A disk that is only slow](slow-disks-and-pages.md) holds up its own node. If a voter's disk is below its reserve, whatever has filled it, the shard answers new Claims and Commits with `ledger_full`. It goes on with
 Abort, Settle, Release and reads, so claims still end.

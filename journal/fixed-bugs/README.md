@@ -126,6 +126,7 @@
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [Disks that an outage had filled stayed full, and all payments stayed refused](full-disk-outlasts-an-outage.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
 - [Huge pages filled a small node after its hoarder had been stopped](huge-pages-fill-a-node.md)
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
@@ -141,6 +142,7 @@
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
 - [A disk that was only slow refused payments as if it were full, and nothing said so](slow-disk-called-full.md)
+- [One slow replica, or a learner, made its shard answer `ledger_full`](slow-replica-stops-its-shard.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
 - [While a store was down, spools filled a small node's memory](spools-fill-memory.md)
 - [A start made a new log file although others were free](start-makes-a-new-log-file.md)
@@ -484,6 +486,7 @@
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A follower whose directory was unmounted wrote to the mount point, with no alarm](follower-fills-a-mount-point.md)
 - [In a restored cluster, a follower needed the archive for its first start](follower-needs-the-archive-to-begin.md)
+- [A feed follower whose store had filled never deleted a file again](follower-never-frees-a-full-store.md)
 - [New payments waited behind a follower's read-back](follower-reads-back-first.md)
 - [A follower began by the clock, and stored nothing after a stop or in an outage](follower-starts-by-the-clock.md)
 - [While the archive was down, a follower could not pass a split, or make its first start](follower-stops-at-a-split.md)

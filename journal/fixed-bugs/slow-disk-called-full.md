@@ -2,9 +2,9 @@
 
 Subject: Disks and memory
 
-- **Outcome:** The cause is now named. The limit is unchanged.
+- **Outcome:** The cause was named. [A later fix](slow-replica-stops-its-shard.md) changed the limit and the answer.
 - **Test:** `a_disk_that_is_too_slow_for_the_spools_is_named_in_place_of_their_lateness`. It tests the alarm alone, and no cluster test reaches this limit.
-- **Cost:** Clients still get `ledger_full`, and wait 5 s, for a backlog that may clear in one.
+- **Cost:** Until then, clients still got `ledger_full`, and waited 5 s, for a backlog that may clear in one.
 
 ## How it showed
 
