@@ -22,6 +22,19 @@ The scenario spills 48 MiB during an outage, and restarts each zone on a disk th
 
 [A slow disk now holds up only its own node,](../decisions/slow-disks-and-pages.md) and a shard whose disks are mostly slow answers `overloaded`, which every client already knows. A full disk, full memory and the quota count only for voters.
 
+## The scenario's limit of 2 s
+
+No run with the fix had an answer of `ledger_full`. But the limit on a payment's wait needs processors, and all these runs shared theirs with much other work, in the profile `quick`.
+
+| the threads' time waiting for a processor, over their time on one | the slowest payment, s |
+| --- | --- |
+| 1.4 to 2 | 0.22 |
+| 7 to 27 | 1.07, 2.4, 2.5 and 7.5 |
+| not measured | 1.06, and 113 in a run whose nodes got a fifth of a core each |
+
+In the run of 7.5 s, no second passed without hundreds of accepted payments. The median rose before the first restart, and stayed near a second for 25 s. So the cluster was overloaded, and no shard stood still. CI therefore runs this scenario alone.
+It has 500 payments a second, and is not near a quiet machine's capacity.
+
 ## What is left
 
 A voter whose disk or memory is really full still makes its shards refuse, even while it catches up, since it would otherwise exit. Its waiting pages count as used memory, and their bound does not follow `memory_limit`.
