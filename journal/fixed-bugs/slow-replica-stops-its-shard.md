@@ -29,6 +29,7 @@ No run with the fix had an answer of `ledger_full`. But the limit on a payment's
 | the threads' time waiting for a processor, over their time on one | the slowest payment, s |
 | --- | --- |
 | 1.4 to 2 | 0.22 |
+| about 5 | 0.48 and 0.57 |
 | 7 to 27 | 1.07, 2.4, 2.5 and 7.5 |
 | not measured | 1.06, and 113 in a run whose nodes got a fifth of a core each |
 
