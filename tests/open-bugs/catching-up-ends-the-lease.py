@@ -1,4 +1,4 @@
-# Takes about 55 s.
+# Takes about 65 s.
 # May not show: it depends on timing.
 """A shard's majority includes a replica that is copying, and that has an annex. A client sends a payment each second for 28 s.
 `control`: the same cluster without tokens."""

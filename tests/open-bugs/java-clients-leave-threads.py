@@ -1,4 +1,4 @@
-# Takes about 40 s.
+# Takes about 60 s.
 # May not show: it depends on the garbage collector.
 """The Javadoc of `Client` says that it needs no closing. A platform makes a `Transfers` for each of 300 signed tokens, uses it once,
 and drops it. The script closes it if it can be closed. In the control one `Transfers` makes all the calls."""

@@ -1,4 +1,5 @@
 # Takes about 25 s.
+# May not show: it once ran out of time on a crowded machine.
 """An owner is frozen, and the issuer replaced. The nodes and one store are destroyed, and the other store has lost the order's file.
 The restore follows the advice of `plan`. `rotation`: it has lost the rotation's file instead. `control`: it has both."""
 

@@ -77,7 +77,7 @@ def judge(script: Script, cores: list[int], options: argparse.Namespace, deadlin
     limit_s: float = 2 * script.takes_s + 60
     if script.doubt:
         if began + script.takes_s > deadline:
-            print(f"not run   {script.path.stem}: no time is left", flush=True)
+            print(f"not run   {script.path.stem}: too little time or too few cores", flush=True)
             return "skipped"
         limit_s = min(limit_s, deadline - began)
     command = [
