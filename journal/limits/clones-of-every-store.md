@@ -5,6 +5,8 @@
 - **Cost:** None.
 - **Outside the fault model:** Most nodes mount clones of every store's whole server. The witnesses of two zones do so too, or those with the true stores have been unable to read any of them since then. The nodes then archive into the clones, and those payments are lost if the clones are thrown away.
 
+A second restore from snapshots of every store is the same fault, if [no old witness can tell of the first](../fixed-bugs/snapshot-passes-for-a-store.md). The snapshots are then just like the stores of a restore that was never finished.
+
 ## Why no fix exists
 
 [A copy is told from its original](../fixed-bugs/complete-copies.md#originals) by the inode or ETag, and the time, of one file. A clone keeps those. Suppose that every process stops, the servers are cloned, and the processes start.

@@ -5,12 +5,13 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, absolute};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_durable::{create_folder, sync_name};
 use tollgate_node::config::NodeConfig;
-use tollgate_restore::{Founding, OldEpoch};
+use tollgate_pki::Authority;
+use tollgate_restore::{Founding, OldEpoch, OldWitnesses};
 
 use super::{Files, PlanFile, add_followers, open_all};
 use crate::folders::write_text;
@@ -37,6 +38,9 @@ pub struct Args {
     /// The hash that `tollgate restore plan` printed
     #[arg(long, value_name = "HASH")]
     approve: String,
+    /// State that no node of the cluster which a refusal names has ever run, or ever will. It may be repeated
+    #[arg(long, value_name = "NAME")]
+    give_up_plan: Vec<String>,
     #[command(flatten)]
     files: Files,
     #[command(flatten)]
@@ -47,7 +51,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
-    let PlanFile { mut stores, store_ids, followers, last_probes, plan } = PlanFile::read(path)?;
+    let PlanFile { mut stores, store_ids, followers, last_probes, witnesses, plan } = PlanFile::read(path)?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
         "{} is not the plan with that hash; it has been changed or made again",
@@ -86,6 +90,21 @@ pub async fn run(args: Args) -> Result<()> {
     cluster.check_stores().await?;
     if let Some(then) = last_probes {
         founding.has_old_node_run = old.last_probes().await?.iter().zip(&then).any(|(now, then)| now > then);
+    }
+    if let Some((admin, addresses)) = witnesses {
+        let (description, given_up) = (
+            format!("a cluster that was founded in {}", absolute(out)?.display()),
+            args.give_up_plan.clone(),
+        );
+        match Authority::load(&admin) {
+            Ok(authority) => {
+                founding.old_witnesses = Some(OldWitnesses { authority, addresses, description, given_up })
+            }
+            Err(error) => eprintln!(
+                "Going on without the old witnesses, since {} cannot be read: {error}",
+                admin.display()
+            ),
+        }
     }
     founding.write(&open_all(&cluster.stores)?, &claim(out)?).await?;
 

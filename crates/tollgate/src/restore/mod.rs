@@ -61,6 +61,9 @@ struct PlanFile {
     /// When a node had last used each store, if the old cluster is only stated to be stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_probes: Option<Vec<Option<std::time::SystemTime>>>,
+    /// The old `admin` folder, and the addresses of the witnesses that have answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    witnesses: Option<(PathBuf, Vec<String>)>,
     plan: Plan,
 }
 

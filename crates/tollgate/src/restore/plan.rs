@@ -100,6 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
 
     let last_probes = if args.old_cluster_is_stopped { Some(old.last_probes().await?) } else { None };
+    let mut witnesses = None;
     let plan = if args.drill {
         make(OldCluster::LeftRunning, &Testimony::default()).await?
     } else {
@@ -129,10 +130,14 @@ pub async fn run(args: Args) -> Result<()> {
         if old_cluster == OldCluster::Retired {
             old.write_marks(&succession.testimony().last_marks()).await?;
         }
+        let answering = Vec::from_iter(succession.testimony().addresses().map(String::from));
+        witnesses =
+            (!answering.is_empty()).then_some((std::path::absolute(&args.stores.admin_dir)?, answering));
         plan
     };
     let store_ids = if args.drill { Vec::new() } else { old.store_ids().await? };
-    let file = PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, plan };
+    let file =
+        PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, witnesses, plan };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     println!("{plan}");

@@ -14,13 +14,14 @@ use tollgate_directory::{Genesis, Restored};
 use tollgate_export::StreamEnd;
 use tollgate_payment::LedgerId;
 use tollgate_topology::IdRange;
+use tollgate_witness::ClusterId;
 
 use crate::closure::Survivor;
 use crate::counting::{count, root_of};
 use crate::progress::step;
 use crate::readings::Unfinished;
 use crate::survivors::Survivors;
-use crate::{OldCluster, OldEpoch, Plan, ranges};
+use crate::{OldCluster, OldEpoch, OldWitnesses, Plan, ranges};
 
 const SHARDS_AT_ONCE: usize = 32;
 
@@ -70,6 +71,7 @@ pub struct Founding<'a> {
     unfinished: Vec<Unfinished>,
     /// Set it if a cluster that the plan only states to be stopped has shown life since.
     pub has_old_node_run: bool,
+    pub old_witnesses: Option<OldWitnesses>,
 }
 
 impl<'a> Founding<'a> {
@@ -126,7 +128,17 @@ impl<'a> Founding<'a> {
             Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
         let epoch =
             Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
-        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale, unfinished, has_old_node_run: false })
+        Ok(Self {
+            old,
+            plan,
+            epoch,
+            carried,
+            old_ends,
+            is_plan_stale,
+            unfinished,
+            has_old_node_run: false,
+            old_witnesses: None,
+        })
     }
 
     /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
@@ -172,6 +184,9 @@ impl<'a> Founding<'a> {
         }
         self.old.publish_outline(stores.iter().map(|(_, store)| store.clone()).collect()).await?;
         drop(progress);
+        if let Some(witnesses) = &self.old_witnesses {
+            witnesses.claim(ClusterId { ledger: self.old.ledger(), epoch: self.plan.epoch }, claim).await?;
+        }
         let progress = step(&format!("Beginning epoch {}", self.epoch.number), "stores");
         for store in all {
             self.begin_in(store).await?;

@@ -14,6 +14,7 @@
 //! 3. A kept ID is in a sealed file of an earlier epoch, or in its new shard's history.
 //! 4. Every file of the new epoch follows from the plan and the new shards' ranges, so step 4 can be repeated.
 
+mod announcing;
 mod ballot;
 mod closure;
 mod complete;
@@ -34,6 +35,7 @@ mod salvage;
 mod succession;
 mod survivors;
 
+pub use announcing::OldWitnesses;
 pub use complete::Contents;
 pub use follower::Follower;
 pub use founding::Founding;

@@ -82,7 +82,7 @@ impl Testimony {
     }
 
     /// Of those that have answered.
-    pub(crate) fn addresses(&self) -> impl Iterator<Item = &str> {
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
         self.replies.iter().map(|it| it.address.as_str())
     }
 

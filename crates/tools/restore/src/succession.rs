@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_archive::{Notebook, WitnessCopy};
 use tollgate_pki::Authority;
-use tollgate_witness::{ClusterId, admit_restore};
+use tollgate_witness::ClusterId;
 use tollgate_witness_rules::{Note, Notes, PlannedStores, Record};
 
+use crate::announcing::announce;
 use crate::{OldEpoch, Testimony};
 
 /// A node pauses for 10 s between its probes, and may wait 5 s for the others to see one.
@@ -174,17 +175,8 @@ impl<'a> Succession<'a> {
     async fn announce(&self) -> Result<()> {
         let Some((authority, _)) = &self.admin.witnesses else { return Ok(()) };
         for address in self.testimony.addresses() {
-            let mut own = PlannedStores::of(&self.notes.visited).with_handle(rand::random());
-            let silent = || format!("the witness at {address} no longer answers");
-            // Each turn deals with one more of the witness's earlier plans.
-            while let Some(earlier) = admit_restore(authority, self.cluster, address, own.0.clone())
-                .await
-                .with_context(silent)?
-                .map(PlannedStores)
-            {
-                self.check_earlier(&earlier)?;
-                own.pass_over(&earlier, rand::random()).context("a witness shows a plan without stores")?;
-            }
+            announce((authority, self.cluster), address, &self.notes.visited, |it| self.check_earlier(it))
+                .await?;
         }
         Ok(())
     }

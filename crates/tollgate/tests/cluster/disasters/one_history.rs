@@ -87,20 +87,24 @@ async fn late_snapshots_of_every_store_give_no_second_restore() {
     old.local.kill_all();
     let plan = Plan::make(old.local.dir(), "--retire");
     let stores = [snapshot(&old, 0, "late"), snapshot(&old, 1, "late-mirror")].join(" ");
+    let rival = Plan::make(old.local.dir(), &stores);
     restore_and_spend(&old, &plan, &[], &coins).await;
-    tollgate_known_bug::known_bug("late-snapshots-of-every-store", "a second plan has passed", || {
-        assert!(try_plan(old.local.dir(), &stores).is_err(), "a second plan has passed")
-    });
+    assert_says(try_plan(old.local.dir(), &stores).unwrap_err(), "a cluster that was founded in");
+    assert_says(rival.refusal(&[]), "a cluster that was founded in");
 }
 
 #[tokio::test]
 async fn a_snapshot_of_a_store_gives_no_second_restore() {
     let (mut old, coins) = settled(1).await;
     old.local.kill_all();
-    let (folder, early) = (old.local.dir(), [snapshot(&old, 0, "early"), snapshot(&old, 1, "early-mirror")]);
-    let plan = Plan::make(folder, "--retire");
+    let early = [snapshot(&old, 0, "early"), snapshot(&old, 1, "early-mirror")];
+    let plan = Plan::make(old.local.dir(), "--retire");
     let late = snapshot(&old, 0, "late");
+    // So `found` cannot tell them of its cluster.
+    (0..3).for_each(|number| old.local.witness_mut(number).pause());
     restore_and_spend(&old, &plan, &[], &coins).await;
+    (0..3).for_each(|number| old.local.witness_mut(number).resume());
+    let folder = old.local.dir();
     for stores in [&early[0], &early.join(" "), &late, &early[0]] {
         assert_says(try_plan(folder, &format!("--retire {stores}")).unwrap_err(), "that plan's very stores");
     }
