@@ -6,6 +6,7 @@
 
 mod assets;
 mod covered;
+mod restored;
 mod unattended_raise;
 
 use std::collections::BTreeMap;
