@@ -3,7 +3,7 @@
 Subject: Restores and audits
 
 - **Outcome:** Fixed.
-- **Test:** `disasters::chains`, seeded chains of three restores and drills, of which two seeds of three fail with 1.2.0's program. Also `known_ids` in the tests of `tollgate-export`.
+- **Test:** `disasters::chains`, seeded chains of three restores and drills, of which two seeds of three fail with 1.2.0's program. Also `a_restore_after_the_upgrade_and_beside_the_exporter_forgets_no_ack`, and `known_ids` in the tests of `tollgate-export`.
 - **Cost:** `plan` and `found` each read a few segments of every stream twice more, for the serials. The first restore after one by 1.2.0 reads that one's window of IDs again. Not timed on a large ledger.
 
 ## How it showed

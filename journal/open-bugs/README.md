@@ -39,7 +39,6 @@
 - [With two processes of the index, a large transfer can lose every race](large-transfer-loses-every-race.md)
 - [On busy machines, some runs missed the 10 s for causes that are not traced](late-on-busy-machines.md)
 - [After a power cut, a shard that comes back late first reads the head of each segment since](late-shard-reads-its-absence.md)
-- [Snapshots of every store allow a second restore, if they are newer than the first plan](late-snapshots-of-every-store.md)
 - [Of two twins without replicas, the later one may exit](later-twin-exits.md)
 - [`leader_zone` does nothing while `balancing` is off](leader-zone-misses-shards.md)
 - [Look-ups alone make the cluster split shards, which never merge](look-ups-multiply-shards.md)

@@ -3,6 +3,7 @@
 use tollgate_client::PaymentState;
 
 use super::*;
+use crate::support::write_script;
 
 #[tokio::test]
 async fn a_restore_after_the_upgrade_and_beside_the_exporter_forgets_no_ack() {
@@ -22,8 +23,11 @@ async fn a_restore_after_the_upgrade_and_beside_the_exporter_forgets_no_ack() {
     let hash = printed.split_whitespace().skip_while(|word| *word != "--approve").nth(1).unwrap();
     let plan = old.local.dir().join("restore-plan.json");
     let found = ["restore", "found", "--plan", plan.to_str().unwrap(), "--approve", hash];
-    let (binary, env) = (env!("CARGO_BIN_EXE_tollgate").into(), old.local.spec().env.clone());
-    let spec = Spec { binary, env, cores_per_node: Some(2), ..Spec::new(1) };
+    // The command that makes the certificates must have the old clock too.
+    let binary = old.local.dir().join("in-the-past");
+    let env = String::from_iter(old.local.spec().env.iter().map(|(name, value)| format!("{name}={value} ")));
+    write_script(&binary, &format!(r#"{env} exec {} "$@""#, env!("CARGO_BIN_EXE_tollgate")));
+    let spec = Spec { binary, cores_per_node: Some(2), ..Spec::new(1) };
     let mut new =
         LocalCluster::temporary_by(spec, |folder, spec| LocalCluster::create_by(folder, spec, &found))
             .unwrap();
