@@ -23,6 +23,11 @@ A node that is cut off keeps its last view, and [commands reported changes that 
 The barrier is `EndRevoke` of a hash that no token has. Every release since format 26 logs that and changes nothing. The leader now answers it with `Revoked`, which has a version, and older nodes ignore that answer.
 A leader of 1.2.0 names no version. The barrier then shows only that the node is in touch, so its view may be some seconds old until that leader is upgraded.
 
+## A wrong first version
+
+It also sent the barrier before it gave the directory an order or a rotation, which the directory judges by itself. On crowded cores a rotation then began 4.5 s late, and `issuer-rotation` failed, since it looks for an unfinished one after 3 s.
+Two earlier runs, of that scenario and of `freeze`, failed on those cores while witnesses answered too slowly. The directory had no leader for up to 21 s, and claims lasted up to 24.6 s.
+
 ## What it costs
 
 We ran 1.2.0 and this change alternately, three times each, with three nodes on six cores that other tests shared. This change was built with the `quick` profile. Each figure is the median of a run.

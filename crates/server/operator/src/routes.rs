@@ -55,14 +55,18 @@ pub fn routes() -> Router<Arc<Operator>> {
         .route("/console/chart", crate::chart::route());
     let by_the_view = Router::new()
         .route("/v1/admin/upgrade", post(raise_format))
-        .route("/v1/admin/issuers", get(list_issuers).post(rotate))
-        .route("/v1/admin/freezes", get(crate::freezes::summary).post(crate::freezes::submit))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/signers", post(register));
     let for_admins = by_the_view
         .route_layer(current.clone())
+        // The directory itself judges an order or a rotation, and a stolen key should not wait for a second round.
+        .route("/v1/admin/issuers", get(list_issuers).layer(current.clone()).post(rotate))
+        .route(
+            "/v1/admin/freezes",
+            get(crate::freezes::summary).layer(current.clone()).post(crate::freezes::submit),
+        )
         .route("/v1/admin/challenge", get(challenge))
         .route("/v1/admin/upgrade/hold", put(hold_format).delete(release_format))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
@@ -227,8 +231,11 @@ async fn list_issuers(node: ThisNode, RawQuery(query): RawQuery) -> Result<Json<
 
 async fn rotate(node: ThisNode, headers: HeaderMap, rotation: JsonParam<Rotation>) -> Result {
     let rotation = read(rotation)?;
+    let (number, known) = (rotation.appointment.number, node.view.borrow().rotations.all.len());
+    if number as usize > known + 1 {
+        current_view::catch_up(&node, &headers).await?;
+    }
     issuers::check(&node, &rotation)?;
-    let number = rotation.appointment.number;
     order(&node, &headers, DirectoryCommand::Rotate(RotationStep::Begin(rotation))).await?;
     issuers::await_end(&node, number).await.map(|()| StatusCode::NO_CONTENT)
 }
