@@ -28,5 +28,5 @@ The reading has a cursor of its own in each database. A write takes effect only 
 Databases with the same cursor share one reading. Rows may come twice, since the feed refuses a cursor that some shard has taken beyond a restore's cut, and the reading then goes on from its complete time.
 A restore below the export empties the database, as before.
 
-One process reads all shards, whatever `--readers` says. It decodes only payments with a key or a refund's reference, and writes one row for each, so it is quicker than a new index.
+One process reads all shards, whatever `--readers` says. It stores only keys and what bears on refunds. On a ledger of about 130,000 payments without keys, it took 2.2 s and 0.5 s of the index's processor time, where a new index took 13.3 s and 7.5 s. That is one run each, on an overloaded machine. No large ledger was measured.
 If the archive has lost an old file, the feed stops there and transfers wait. The index then cannot know which keys that file had.

@@ -5,7 +5,7 @@ Subject: The index and webhooks
 - **Found by:** an independent tester of the SDKs (a model), in Python, Go, TypeScript and Java.
 - **Outcome:** Fixed.
 - **Test:** `a_wallets_receipt_is_no_sale_but_a_payment_that_names_its_payer_is`, and `disasters::transfers`. With 1.2.0's program, both pay the refund.
-- **Cost:** None that we could measure. A sale is read once, as before.
+- **Cost:** It was not timed. A sale is read once, as before.
 
 ## How it showed
 

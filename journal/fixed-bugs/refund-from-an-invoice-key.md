@@ -28,6 +28,8 @@ Making every refund spend its sale's coin would have let the ledger decide. But 
 
 `receive` with a token for the main key alone can read neither the sale nor its refunds. It then takes only a coin that is unspent, so any refund was paid with other money at that invoice's key.
 
+A restore that loses the receipt and keeps the wallet's refund gives the sale back to the invoice's key, until the wallet next moves that coin. We have not tried that.
+
 ## The same mistake elsewhere
 
 Rust's `Index::refunded` took a sale after an export to have no refund before it, [as the index did](export-forgot-keys-and-refunds.md). It now fails for a sale that a restore may have lost. That is from reading, and has no test.
