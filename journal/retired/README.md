@@ -5,6 +5,7 @@
 - [Coins in memory: bytes and cache misses](coin-memory.md)
 - [The figures of e2d949f and f27bd9e](earlier-figures.md)
 - [The figures before team leaders](figures-before-team-leaders.md)
+- [The first figures of transfers](first-figures-of-transfers.md)
 - [The guarantees of a cluster without witnesses](guarantees-without-witnesses.md)
 - [The bugs of f27bd9e, and what became of them](outcomes.md)
 - [A new shard that could not wait for its source shard](overdue-children.md)
