@@ -369,6 +369,7 @@
 - [After `restore --cover`, a wallet could repeat a covered payment](cover-forgets-a-reference.md)
 - [After `restore --cover`, a refund whose coin was covered was made again](covered-refund-is-repeated.md)
 - [A distant Python client with many endpoints got no answer](distant-python-client.md)
+- [An export that was made while ledger time lagged hid a new wallet's payments](export-while-time-lags.md)
 - [`wallet balance` said 0 for a busy key that had a million](false-balance-of-a-busy-key.md)
 - [A wallet that was set to have no index could pay a request that a copy had paid](first-mint-without-the-index.md)
 - [A forked Python child hung for good](forked-python-child-hung.md)

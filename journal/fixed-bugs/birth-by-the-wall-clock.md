@@ -3,7 +3,7 @@
 Subject: SDKs and the wallet
 
 - **Found by:** an independent tester (a model), with a cluster that was off for 62 minutes and an index that began from an export.
-- **Outcome:** Fixed, but for [an export that is itself made while ledger time lags](../open-bugs/export-while-time-lags.md). 1.2.0 has it.
+- **Outcome:** Fixed. [An export that is itself made while ledger time lags](export-while-time-lags.md) took a second fix. 1.2.0 has it.
 - **Test:** `it_takes_a_sale_but_not_one_that_was_refunded_before_or_after_the_export`.
 
 A new shop was paid 40, and refunded it. `receive --invoice` then took the sale. Without the refund, it refused every invoice for good.

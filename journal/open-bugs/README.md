@@ -20,7 +20,6 @@
 - [The 10 s hold only for zones within 50 ms of each other](distant-zones-miss-the-limit.md)
 - [The wallet cannot make a refund that needs 2,048 coins](dust-cannot-be-refunded.md)
 - [Payments that a receiver rejects delay the webhooks that it wants](dust-starves-a-webhook.md)
-- [An export that is made while ledger time lags can hide a new wallet's payments](export-while-time-lags.md)
 - [In Go, TypeScript and Java, a frozen payer's transfers stall other payers'](frozen-payer-stalls-other-transfers.md)
 - [A few frozen payments stall the rest of a list in `submit_all`](frozen-payment-stalls-a-list.md)
 - [A full disk raises an alarm in `status`, but no alert](full-disk-raises-no-alert.md)

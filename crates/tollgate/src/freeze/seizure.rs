@@ -9,7 +9,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{TryStreamExt, future};
-use tollgate_client::index::{Index, IndexError, LOCAL_INDEX};
+use tollgate_client::index::{Index, LOCAL_INDEX};
 use tollgate_client::{Client, ConnectArgs, Error, FoundPayment};
 use tollgate_payment::{
     Address, Amount, Asset, Draft, Input, MAX_INPUTS, Output, PaymentId, PaymentKind, RANDOM_NONCES,
@@ -38,7 +38,7 @@ pub struct Seizure {
     /// A note of up to 64 bytes, which is signed with the payment and shown in statements
     #[arg(long, value_name = "TEXT", default_value_t, hide_default_value = true)]
     reference: String,
-    /// Look for earlier runs with this --amount only from this time on, such as the order's date. An index that began from an export needs it
+    /// State that no run with this --amount was made before this time, such as the order's date. An index that began from an export needs it
     #[arg(long, value_name = "TIME", requires = "amount", value_parser = crate::feed::parse_time)]
     since: Option<u64>,
     /// The index, which finds the coins
@@ -104,16 +104,15 @@ impl Seizure {
 
     /// The accepted payments for this amount, and what they have taken.
     async fn taken(&self, amount: Amount, index: &Index, client: &Client) -> Result<(Vec<PaymentId>, u64)> {
-        let since = self.since.map(|it| it.to_string());
-        let history = index.history_with(self.owner, since.as_deref(), &self.reference);
+        // An earlier run may have a timestamp from before --since, so all that the index has is read.
+        let start_us = index.start_before(self.owner, self.since.unwrap_or(0)).await?.context(
+            "the index began from an export, so it may lack an earlier run of this seizure. If the order is newer than \
+             the index, give its time as --since. Otherwise use an index that has the whole history",
+        )?;
+        let from = (start_us + 1).to_string();
+        let history = index.history_with(self.owner, Some(&from), &self.reference);
         let seizures = history.try_filter(|it| future::ready(it.kind == PaymentKind::Seize && it.sent.0 > 0));
-        let seizures: Vec<_> = match seizures.map_ok(|it| it.id).try_collect().await {
-            Err(IndexError::Refused { code, message }) if code == "before_start" => bail!(
-                "the index may lack an earlier run of this seizure: {message}. If the order is newer than that, give its \
-                 time as --since. Otherwise use an index that has the whole history"
-            ),
-            seizures => seizures?,
-        };
+        let seizures: Vec<_> = seizures.map_ok(|it| it.id).try_collect().await?;
         let (mut earlier, mut taken) = (Vec::new(), 0_u64);
         for id in seizures {
             let FoundPayment::Accepted { signed, .. } = client.payment(id).await? else {

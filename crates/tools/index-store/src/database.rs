@@ -106,7 +106,7 @@ impl Database {
         transaction.script(include_str!("schema.sql")).await?;
         transaction.script(include_str!("hooks.sql")).await?;
         transaction.script(include_str!("transfers.sql")).await?;
-        transaction.script(include_str!("earlier.sql")).await?;
+        crate::earlier::create(&mut transaction).await?;
         Ok(Some(Creation { transaction, database: self, cut_us: None }))
     }
 

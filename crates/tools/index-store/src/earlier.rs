@@ -2,7 +2,9 @@
 //!
 //! They come from the feed, by a cursor of their own. No rewind can undo them: one that goes below the export empties the database.
 
-use anyhow::Result;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
 use tollgate_feed::FeedCursor;
 
 use crate::sql::{Access, Transaction, Value, row};
@@ -51,6 +53,15 @@ impl Database {
 }
 
 impl Snapshot<'_> {
+    /// Every payment up to `start_us` was made before this time of the wall clock, however far ledger time lagged.
+    pub async fn start_clock_us(&mut self) -> Result<u64> {
+        if self.state.start_us == 0 {
+            return Ok(0);
+        }
+        let row = self.transaction.run("SELECT clock FROM earlier", row![]).await?.pop();
+        Ok(row.context("it has no time of its start")?[0].number().max(self.state.start_us))
+    }
+
     /// Whether a key that it lacks has not paid, and a sale has no refunds but those that it counts.
     pub async fn has_every_key(&mut self) -> Result<bool> {
         Ok(lack_of(&mut self.transaction, &self.state).await?.is_none())
@@ -67,6 +78,13 @@ impl Snapshot<'_> {
         }
         rows.iter().map(|row| row[0].decode()).collect()
     }
+}
+
+/// If the database begins from an export, the time of that must already be chosen.
+pub(crate) async fn create(transaction: &mut Transaction<'_>) -> Result<()> {
+    transaction.script(include_str!("earlier.sql")).await?;
+    let clock_us = UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    transaction.run("INSERT INTO earlier VALUES (NULL, 0, $1)", row![clock_us]).await.map(drop)
 }
 
 async fn lack_of(transaction: &mut Transaction<'_>, state: &State) -> Result<Option<Lack>> {

@@ -42,7 +42,7 @@ impl Database {
         if !transaction.has_table("bodies").await? {
             transaction.script(include_str!("transfers.sql")).await?;
         }
-        transaction.script(include_str!("earlier.sql")).await?;
+        crate::earlier::create(&mut transaction).await?;
         if state.epoch > 0 {
             transaction.script(PAYOUT_OWNERS).await?;
         }

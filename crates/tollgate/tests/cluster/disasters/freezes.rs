@@ -257,6 +257,10 @@ async fn an_amount_is_seized_once_however_many_coins_and_runs_it_takes() {
     assert_eq!(seized().await, 20_480);
     assert_says(seize(25_000, "--reference a").unwrap(), "seized 4520");
     assert_says(seize(25_000, "--reference a").unwrap(), "seized before");
+    // So it is while ledger time lags: the runs have timestamps from before the order.
+    let ordered_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() + 3_600_000_000;
+    let lagging = words(25_000, &format!("--reference a --since {ordered_us}"));
+    assert_says(by(AUTHORITY, &cluster, &lagging).unwrap(), "seized before");
     assert_says(propose("again", 25_000, "--reference a").unwrap_err(), "seized before");
 
     // Here it stands for a payment in doubt, after which the owner gets a coin that would do by itself.

@@ -19,8 +19,11 @@ pub async fn from_export(cluster: &TestCluster, stores: &[PathBuf], databases: &
     crate::disasters::wait_until_archived(stores).await;
     let export = cluster.local.command().args(["export", "--once"]).output().unwrap();
     assert!(export.status.success(), "{export:?}");
+    let exported_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
     let index = index_on(cluster, 1, databases, &["--from-export"]);
-    assert_ne!(index.api.get(cluster.alice.public(), "payments").await.unwrap()["start_us"], "0");
+    let page = index.api.get(cluster.alice.public(), "payments").await.unwrap();
+    assert_ne!(page["start_us"], "0");
+    assert!(page["start_clock_us"].as_str().unwrap().parse::<u128>().unwrap() > exported_us, "{page}");
     index
 }
 

@@ -145,9 +145,12 @@ impl Index {
         self.get(owner, "balance", &vec![("at", time_us.to_string())]).await
     }
 
-    /// The timestamp of the export from which the index began, or zero.
-    pub(crate) async fn start_us(&self, owner: Address) -> Result<u64, IndexError> {
-        Ok(self.get::<EntryPage>(owner, "payments", &vec![("limit", "1".into())]).await?.start_us.0 as u64)
+    /// The timestamp of the export from which the index began, or zero. It is `None` if the index may lack payments that were
+    /// made since this time of the wall clock. No timestamp shows that, since ledger time lags after an outage.
+    pub async fn start_before(&self, owner: Address, clock_us: u64) -> Result<Option<u64>, IndexError> {
+        let page = self.get::<EntryPage>(owner, "payments", &vec![("limit", "1".into())]).await?;
+        let has_all = page.start_us.0 == 0 || page.start_clock_us.is_some_and(|it| it.0 < clock_us.into());
+        Ok(has_all.then_some(page.start_us.0 as u64))
     }
 
     /// The owner's payments from this timestamp to the present, with the coins that they spent.

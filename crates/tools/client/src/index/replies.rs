@@ -104,6 +104,8 @@ pub struct ListedWebhook {
 pub(crate) struct EntryPage {
     pub payments: Vec<Entry>,
     pub start_us: Whole,
+    /// An index of 1.2.0 does not know it.
+    pub start_clock_us: Option<Whole>,
     #[serde(flatten)]
     pub extent: Extent,
 }

@@ -28,7 +28,7 @@ impl Birth {
     }
 
     /// The key did not exist before this time of the wall clock. Ledger time may lag behind that.
-    pub fn earliest_us(&self) -> Option<u64> {
-        self.time_us.checked_sub(CLOCK_ERROR.as_micros() as u64)
+    pub fn earliest_us(&self) -> u64 {
+        self.time_us.saturating_sub(CLOCK_ERROR.as_micros() as u64)
     }
 }

@@ -127,9 +127,9 @@ impl Wallet {
     /// before it was made, since ledger time lags after an outage.
     async fn start_of_new_key(&self, index: &Index, deadline: Instant) -> Result<u64, WalletError> {
         let owner = Address(self.owner());
-        let start_us = within(deadline, index.start_us(owner)).await?;
-        let is_new = self.birth.earliest_us() > Some(start_us)
-            && within(deadline, index.balance_at(owner, start_us)).await?.coins == 0;
+        let start_us = within(deadline, index.start_before(owner, self.birth.earliest_us())).await?;
+        let start_us = start_us.ok_or(WalletError::IndexBeganLater)?;
+        let is_new = within(deadline, index.balance_at(owner, start_us)).await?.coins == 0;
         if is_new { Ok(start_us) } else { Err(WalletError::IndexBeganLater) }
     }
 

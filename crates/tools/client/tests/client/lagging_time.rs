@@ -3,7 +3,6 @@
 use tempfile::TempDir;
 use tollgate_client::index::refund_reference;
 use tollgate_client::wallet::{Wallet, WalletError};
-use tollgate_known_bug::known_bug;
 
 use super::*;
 use crate::wallet::{copy_of, sale};
@@ -58,11 +57,10 @@ async fn no_copy_pays_a_request_that_emptied_the_wallet_before_the_export() {
     cluster.give(wallet.owner(), &[30]);
     wallet.pay_request(&request, None).await.unwrap();
     begin_from_export(&cluster);
+    cluster.0.lock().index_lag_us = 7_200_000_000;
     cluster.give(wallet.owner(), &[30]);
 
     let mut copy = cluster.open(backup.path(), client(&[cluster.healthy().await])).await.unwrap();
     let again = copy.pay_request(&request, None).await;
-    known_bug("export-while-time-lags", "paid twice", || {
-        assert!(again.is_err(), "the request was paid twice")
-    });
+    assert!(matches!(again, Err(WalletError::IndexBeganLater)), "{again:?}");
 }

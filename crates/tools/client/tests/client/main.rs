@@ -72,6 +72,8 @@ struct StubLedger {
     is_index_down: bool,
     /// The index began from an export at this timestamp.
     index_start_us: u64,
+    /// By the wall clock, it began this much later.
+    index_lag_us: u64,
     /// Payments have the timestamps that follow this one.
     offset_us: u64,
     /// How many entries the index has given out.

@@ -90,6 +90,7 @@ async fn answer(
         "next_cursor": next.map(|it| it["timestamp_us"].clone()),
         "epoch": ledger.epoch,
         "start_us": ledger.index_start_us.to_string(),
+        "start_clock_us": (ledger.index_start_us + ledger.index_lag_us).to_string(),
         "complete_until_us": (offset_us + ledger.watermark_us()).to_string(),
         "lost_until_us": (lost_until.unwrap_or(0) * 1_000_000).to_string(),
         "covered_until_us": (lost_until.filter(|_| ledger.is_covered).unwrap_or(0) * 1_000_000).to_string(),

@@ -277,6 +277,8 @@ pub(super) struct Payments {
     next_cursor: Option<String>,
     /// If the index began from an export, it has no payment at or below this timestamp. Otherwise it is zero.
     start_us: Number,
+    /// The payments up to `start_us` were made before this time of the wall clock. Timestamps are early after an outage.
+    start_clock_us: Number,
     /// No payment that a restore has lost had a later timestamp. It is zero if none was lost.
     last_loss_us: Number,
     /// A payment that a restore has lost may yet be accepted again, while `complete_until_us` is below this.
@@ -314,6 +316,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
         let edge = more_after.map(|last| if is_newest_first { last.previous() } else { last });
         let place = edge.map(|it| (it.timestamp_us, it.prefix));
         let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
+        let start_clock_us = snapshot.start_clock_us().await.map_err(database_failed)?;
         let complete = finish(snapshot, complete_us).await?;
         if entries.is_empty() && query.wait_for_match == Some(true) && until_us > complete_us {
             // An empty list is taken for "not paid".
@@ -337,6 +340,7 @@ pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<Payment
             next_cursor,
             last_loss_us: caller.last_loss_us.unwrap_or(caller.lost_until_us).into(),
             start_us: state.start_us.into(),
+            start_clock_us: start_clock_us.into(),
             lost_until_us: caller.lost_until_us.into(),
             covered_until_us: caller.covered_until_us.into(),
             complete,
