@@ -14,7 +14,6 @@ use crate::folders::{SHARED_SETTINGS, read_table, write_text};
 use crate::follow::{FollowerStore, parse_option};
 use crate::{
     audit::saved_issuer,
-    feed::parse_time,
     stores::{StoreArgs, WorkersArg},
     witness_addresses,
 };
@@ -41,8 +40,8 @@ pub struct Args {
     /// Plan a rehearsal, which leaves the cluster running and only reads its archive
     #[arg(long, conflicts_with_all = ["retire", "old_cluster_is_stopped"])]
     drill: bool,
-    /// Drop every payment after this time, such as 2027-01-31T09:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    /// Drop every payment with a later timestamp, such as 2027-01-31T09:00:00Z. Take it from the feed, and not from a clock
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     until: Option<u64>,
     /// Go on although every store has lost a rotation. The issuer that it replaced can then mint again
     #[arg(long)]
@@ -123,7 +122,7 @@ pub async fn run(args: Args) -> Result<()> {
             succession.take_over().await?;
             make(old_cluster, succession.testimony()).await?
         } else {
-            println!("{}", make(old_cluster, succession.testimony()).await?);
+            report(&make(old_cluster, succession.testimony()).await?, args.until);
             println!("Nothing has changed. To stop the old cluster for good and write a plan, add --retire.");
             return Ok(());
         };
@@ -140,7 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
         PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, witnesses, plan };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
-    println!("{plan}");
+    report(plan, args.until);
     if !plan.misses_nothing() && !plan.is_drill() {
         println!(
             "Old disks may have missing payments. Run `tollgate restore salvage` on each that survives, and plan again."
@@ -155,6 +154,24 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// A time ago would go by this machine's clock, and would move between one plan and the next.
+fn parse_timestamp(text: &str) -> Result<u64> {
+    tollgate_client::index::read_time(text).context(
+        "give a timestamp of the feed, as 2030-01-31T09:00:00Z or in Unix microseconds. \
+         A time ago will not do, since ledger time lags behind clocks after an outage",
+    )
+}
+
+fn report(plan: &Plan, until: Option<u64>) {
+    println!("{plan}");
+    if let Some(until) = until {
+        println!(
+            "Every payment with a timestamp up to {until} is kept. Timestamps are early after an outage, so some may have \
+             been made later by the clock. Check that the first payment to drop has a later one in the feed."
+        );
+    }
+}
+
 fn old_admin(folder: &Path, mut addresses: Vec<String>) -> Result<OldAdmin> {
     if addresses.is_empty() {
         addresses.extend(witness_addresses::read(folder)?.into_values());
@@ -165,4 +182,17 @@ fn old_admin(folder: &Path, mut addresses: Vec<String>) -> Result<OldAdmin> {
     let settings = path.try_exists()?.then(|| read_table(&path)).transpose()?.unwrap_or_default();
     let mirrors = settings.get("archive_mirrors").and_then(toml::Value::as_array).map_or(0, Vec::len);
     Ok(OldAdmin { witnesses: authority.map(|it| (it, addresses)), stores: 1 + mirrors })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn until_takes_no_time_by_this_machines_clock() {
+        for text in ["2030-01-31T09:00:00Z", "1896080400000000"] {
+            assert_eq!(super::parse_timestamp(text).unwrap(), 1_896_080_400_000_000);
+        }
+        for text in ["10min", "now"] {
+            assert!(super::parse_timestamp(text).is_err(), "{text}");
+        }
+    }
 }
