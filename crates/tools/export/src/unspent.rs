@@ -151,7 +151,7 @@ impl Unspent {
     }
 
     /// Visits the IDs of the slice's window that lie in `range`, in no order. Returns how many of the payments that are late
-    /// enough for the window it has read. The others of the slice are [`Self::sorted_candidates`].
+    /// enough for the window it has read. `sorted_candidates` gives the others of the slice.
     pub async fn visit_ids(&self, range: IdRange, mut visit: impl FnMut(AcceptedId)) -> Result<u64> {
         let (runs, Request { source, slice, .. }) = (self.state.lock().await.0.clone(), &*self.request);
         let Some(window) = slice.window else { return Ok(0) };
