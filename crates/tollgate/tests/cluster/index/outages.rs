@@ -76,6 +76,38 @@ async fn the_index_leaves_a_frozen_server_for_the_second_host_of_its_url() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_index_reads_nothing_more_from_a_server_that_it_has_left_when_that_wakes() {
+    let (cluster, first, second) = tokio::join!(small_cluster(), Postgres::new(&[]), Postgres::new(&[]));
+    let (first, second, alice) = (first.unwrap(), second.unwrap(), cluster.alice.public());
+    second.signal(Signal::STOP);
+    let url = format!("{}&{}", first.url(), second.url().split_once('?').unwrap().1);
+    let index = index_on(&cluster, 0, &[url], &[]);
+    let number_in = |server: &Postgres, sql: &str| {
+        server.client("psql", &["-tAc", sql]).unwrap().trim().parse::<u64>().unwrap()
+    };
+    // A busy moment leaves many idle connections.
+    let has_many = async || {
+        futures::future::try_join_all((0..64).map(|_| index.api.get(alice, "statement"))).await.unwrap();
+        let sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tollgate index'";
+        (number_in(&first, sessions) >= 18).then_some(())
+    };
+    eventually("many connections", has_many).await;
+    let copy = first.client("pg_dump", &[]).unwrap();
+    second.signal(Signal::CONT);
+    second.run(&copy).unwrap();
+    let stamp = || number_in(&second, "SELECT stamp + (SELECT sum(complete) FROM readers) FROM hook_log");
+    let before = stamp();
+
+    first.signal(Signal::STOP);
+    eventually("a write to the second server", async || (stamp() > before).then_some(())).await;
+    first.signal(Signal::CONT);
+    mint(&cluster, &cluster.alice, &[7], b"").await;
+    assert_eq!(balance(&index, alice).await, 7);
+    let balances = futures::future::try_join_all((0..64).map(|_| index.api.get(alice, "balance"))).await;
+    assert!(balances.unwrap().iter().all(|it| it["balance"] == "7"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_database_that_is_far_behind_takes_no_other_back() {
     let (cluster, sound, empty) =
         (small_cluster().await, Disk::empty(false).await.unwrap(), Disk::empty(false).await.unwrap());

@@ -73,7 +73,8 @@ impl Pool {
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
         let home = if access.writes() { &self.writers } else { &self.readers };
         let turn = home.turns.acquire().await?;
-        let idle = std::iter::from_fn(|| home.idle.lock().pop()).find(|it| !it.session.client.is_closed());
+        let idle =
+            std::iter::from_fn(|| home.idle.lock().pop()).find(|it| self.servers.is_current(&it.session));
         let connection = match idle {
             Some(connection) => connection,
             None => self.connect(access.writes()).await?,

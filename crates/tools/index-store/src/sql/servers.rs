@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -30,6 +31,8 @@ pub(super) struct Servers {
     configs: Vec<Config>,
     /// Which of them is tried first.
     first: AtomicUsize,
+    /// The server of the newest session, unless it has fallen silent since.
+    in_use: Mutex<Option<ServerId>>,
     tls: MakeRustlsConnect,
     sessions_last: OnceCell<()>,
 }
@@ -38,11 +41,16 @@ pub(super) struct Session {
     pub client: Client,
     /// The server's process for it.
     backend: u32,
+    server: ServerId,
+    socket: AbortHandle,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ServerId {
     /// Which of the URL's hosts it is at.
     host: usize,
-    /// When that server started, in Unix seconds. Another may take over its address.
+    /// When it started, in Unix seconds. Another may take over its address.
     started_s: u32,
-    socket: AbortHandle,
 }
 
 impl Drop for Session {
@@ -60,6 +68,7 @@ impl Servers {
         Ok(Self {
             configs: by_host(&config),
             first: AtomicUsize::new(0),
+            in_use: Mutex::default(),
             tls,
             sessions_last: OnceCell::new(),
         })
@@ -69,7 +78,13 @@ impl Servers {
     pub async fn connect(&self, writes: bool) -> Result<Session> {
         let session = self.connect_to_any(writes).await?;
         self.sessions_last.get_or_try_init(|| self.refuse_pooler(&session)).await?;
+        *self.in_use.lock() = Some(session.server);
         Ok(session)
+    }
+
+    /// Whether an idle session may be used again. One at a server that has been left may work, and yet lack all that is written since.
+    pub fn is_current(&self, session: &Session) -> bool {
+        !session.client.is_closed() && *self.in_use.lock() == Some(session.server)
     }
 
     /// Waits for `work` for as long as the server is at it.
@@ -101,7 +116,8 @@ impl Servers {
             Ok(false) => Err(anyhow!("the server is not working on the statement")),
             Err(error) if is_refusal(&error) => Ok(()),
             Err(error) => {
-                self.pass_over(session.host);
+                self.in_use.lock().take_if(|it| *it == session.server);
+                self.pass_over(session.server.host);
                 Err(error)
             }
         }
@@ -109,15 +125,15 @@ impl Servers {
 
     /// Whether the session's backend may be at work. Only its own host is asked, since another's refusal would say nothing.
     async fn inspect(&self, session: &Session) -> Result<bool> {
-        let other =
-            timeout(HOST_WITHIN, self.connect_to(session.host, false)).await.context("cannot connect")??;
+        let other = timeout(HOST_WITHIN, self.connect_to(session.server.host, false))
+            .await
+            .context("cannot connect")??;
         // A role to which the login has switched may not see the state of the login's sessions.
         let sql = format!(
             "SET LOCAL ROLE NONE; SELECT count(*) FROM pg_stat_activity WHERE pid = {} AND coalesce(state, '') NOT LIKE 'idle%'",
             session.backend
         );
-        Ok(other.started_s == session.started_s
-            && timeout(HOST_WITHIN, number(&other.client, &sql)).await?? > 0)
+        Ok(other.server == session.server && timeout(HOST_WITHIN, number(&other.client, &sql)).await?? > 0)
     }
 
     /// A pooler of transactions lends one backend to several sessions, which would lose their settings and statements.
@@ -164,11 +180,10 @@ impl Servers {
         let mut session = Session {
             client,
             backend: 0,
-            host: number,
-            started_s: 0,
+            server: ServerId { host: number, started_s: 0 },
             socket: tokio::spawn(socket).abort_handle(),
         };
-        (session.backend, session.started_s) =
+        (session.backend, session.server.started_s) =
             tokio::try_join!(backend_of(&session.client), start_of(&session.client))?;
         Ok(session)
     }
