@@ -9,12 +9,14 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import httpx
 import pytest
 from conftest import BINARY, Cluster
+from standardwebhooks.webhooks import Webhook
 
 from tollgate import (
     BadWebhook,
@@ -270,6 +272,18 @@ def test_a_webhook_is_believed_only_as_it_was_signed(cluster: Cluster, index: In
     ]:
         with pytest.raises(BadWebhook):
             verify_webhook(secret, forged_headers, forged_body)
+
+
+def test_a_webhook_of_another_asset_has_its_payment() -> None:
+    secret, owner = "whsec_" + "A" * 32, SecretKey.generate().address
+    payment = {"id": "ab" * 32, "kind": "transfer", "timestamp_us": "1", "reference_hex": "", "asset": "EUR"}
+    payment |= {"received": "30", "sent": "0", "change": "0"}
+    data = {"owner": owner, "asset_payment": payment | {"counterparties": [], "coins": []}}
+    body, now = json.dumps({"type": "asset.received", "data": data}), datetime.now(UTC)
+    headers = {"webhook-id": "1", "webhook-timestamp": str(int(now.timestamp()))}
+    headers["webhook-signature"] = Webhook(secret).sign("1", now, body)
+    paid = verify_webhook(secret, headers, body.encode()).payment
+    assert paid is not None and (paid.received, paid.asset) == (30, "EUR")
 
 
 def test_webhooks_are_listed_and_deleted(cluster: Cluster, index: Index) -> None:

@@ -44,5 +44,6 @@ def verify_webhook(secret: str, headers: Headers, body: bytes) -> Event:
     except standard.WebhookVerificationError as error:
         raise BadWebhook(str(error)) from error
     data = event["data"]
-    payment = Entry.from_json(data["owner"], data["payment"]) if "payment" in data else None
+    entry = data.get("payment") or data.get("asset_payment")
+    payment = Entry.from_json(data["owner"], entry) if entry else None
     return Event(event["type"], data["owner"], payment, int(data["cut_us"]) if "cut_us" in data else None)

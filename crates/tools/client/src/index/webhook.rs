@@ -20,9 +20,17 @@ pub enum BadWebhook {
 #[serde(tag = "type", content = "data")]
 pub enum Event {
     #[serde(rename = "payment.received", alias = "asset.received")]
-    Received { owner: Address, payment: Entry },
+    Received {
+        owner: Address,
+        #[serde(alias = "asset_payment")]
+        payment: Entry,
+    },
     #[serde(rename = "payment.sent", alias = "asset.sent")]
-    Sent { owner: Address, payment: Entry },
+    Sent {
+        owner: Address,
+        #[serde(alias = "asset_payment")]
+        payment: Entry,
+    },
     /// Payments later than the cut may be lost.
     #[serde(rename = "ledger.restored")]
     Restored { owner: Address, cut_us: Whole },
@@ -52,6 +60,19 @@ mod tests {
     use super::*;
 
     const SECRET: &str = "whsec_b25seSBmb3IgdGhlIHRlc3RzIG9mIHRoZSBTREs=";
+
+    #[test]
+    fn a_payment_in_another_asset_is_read_from_its_own_field() {
+        let payment = json!({
+            "id": "ab".repeat(32), "kind": "transfer", "time": "", "timestamp_us": "1", "received": "30", "sent": "0",
+            "change": "0", "reference_hex": "", "counterparties": [], "coins": [], "asset": "EUR",
+        });
+        let data =
+            json!({ "owner": Address(SecretKey::from_seed(&[1; 32]).public()), "asset_payment": payment });
+        let event =
+            serde_json::from_str(&json!({ "type": "asset.received", "data": data }).to_string()).unwrap();
+        assert!(matches!(event, Event::Received { payment, .. } if payment.asset.to_string() == "EUR"));
+    }
 
     #[test]
     fn only_a_signed_event_of_enough_income_settles_a_request() {

@@ -25,13 +25,23 @@ pub(crate) struct Body {
     data: Data,
 }
 
+impl Body {
+    fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("it has only plain fields")
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 #[schema(as = WebhookData)]
 struct Data {
     #[schema(value_type = String)]
     owner: Address,
+    /// A payment in the founding asset.
     #[serde(skip_serializing_if = "Option::is_none")]
     payment: Option<Payment>,
+    /// A payment in any other asset than the founding one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    asset_payment: Option<Payment>,
     /// Payments later than this may be lost.
     #[serde(skip_serializing_if = "Option::is_none")]
     cut_us: Option<Number>,
@@ -45,7 +55,6 @@ pub(super) fn sign(
 ) -> RequestBuilder {
     let (kind, time_us, payment, cut_us) = match event {
         Event::Payment(it) => {
-            // A receiver that knows nothing of assets must not take one for another.
             let kind = match (it.account().asset.is_founding(), it.received() > 0) {
                 (true, true) => "payment.received",
                 (true, false) => "payment.sent",
@@ -56,13 +65,16 @@ pub(super) fn sign(
         }
         Event::Restored { cut_us } => ("ledger.restored", *cut_us, None, Some((*cut_us).into())),
     };
-    let data = Data { owner: Address(hook.owner), payment, cut_us };
-    let body = Body { r#type: kind, timestamp: show_time(time_us), data };
-    let body = serde_json::to_string(&body).expect("it has only plain fields");
-    let id = format!(
-        "msg_{}",
-        hex::encode(&Sha256::new_with_prefix(hook.id).chain_update(&body).finalize()[..16])
-    );
+    let data = Data { owner: Address(hook.owner), payment, asset_payment: None, cut_us };
+    let mut body = Body { r#type: kind, timestamp: show_time(time_us), data };
+    // Receivers store the IDs, so these do not depend on the field that has the payment.
+    let hash = Sha256::new_with_prefix(hook.id).chain_update(body.to_json()).finalize();
+    let id = format!("msg_{}", hex::encode(&hash[..16]));
+    // A receiver that knows nothing of assets may read `payment` whatever the type, and would take one for another.
+    if matches!(event, Event::Payment(it) if !it.account().asset.is_founding()) {
+        body.data.asset_payment = body.data.payment.take();
+    }
+    let body = body.to_json();
     let sent_s = now_us() / 1_000_000;
     let signatures = Vec::from_iter([&hook.secret].into_iter().chain(rival_secrets).map(|secret| {
         let mut signer = Hmac::<Sha256>::new_from_slice(secret).expect("HMAC takes any key");
