@@ -11,7 +11,8 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
 | A call of the feed fails, and must be repeated, if a store dies in the middle of a segment that the other store has in another build's encoding. | [entry](fixed-bugs/stale-index-after-a-repair.md) |
-| A store whose calls take 1 to 3 s may get no records of webhooks. | `mirrors/working.rs` |
+| A store whose calls take over 2 s and that is many entries behind may get no records of webhooks. | `mirrors/working.rs` |
+| After a failover, a process of the index that was idle meanwhile, or is started later, may use an old primary that still takes writes. | `sql/servers.rs` |
 | An upload is due as if each spool had 24 MiB, so a small node spills beside a sound archive. | [entry](fixed-bugs/spools-fill-memory.md) |
 | A relay cannot tell the ends of claims from new payments, and drops both after 500 ms on a congested link. The simulator's relays do tell them apart. | [entry](decisions/team-routing.md#next-steps) |
 | The feed gives up on a peer after a second, just when a kept connection that has died in silence would be tried anew. | `mesh/src/caller.rs` |

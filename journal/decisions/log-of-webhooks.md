@@ -18,7 +18,7 @@ Eight fixes had gone into that, and three wrong answers were left, which a revie
 
 ## The rule
 
-1. A change is confirmed once some store has its record. The database takes it only after that.
+1. A change takes effect once some store has its record. The database takes it only after that. A setting is confirmed then, and [a removal once all stores have it](../fixed-bugs/removed-webhook-came-back.md).
 2. Of a hook's records the one with the highest version stands. Its start is the earliest since the last removal. A request without a revision keeps the secret before it as a rival. Only the latest ten records count.
 3. So the order of arrival does not matter, nor do repeats. Stores, databases and dumps can only lack records, and all copying is a union.
 4. A start is an epoch and a time. The time holds only within that epoch.
@@ -58,7 +58,7 @@ We had guessed that the last would fail. It only costs time: a store that return
 ## In detail
 
 - **Sending.** Each read of the log to its end raises a stamp in the database. A process leases only from a database that has the stamp of its own last read. After a turn that fails or takes 5 s, it waits for a new read. So a paused process sends nothing from a database that was put back. A pause between the lease and the request still looks like a slow network.
-- **While stores are down in turn,** a change that only the missing store has is unknown to a database that was lost. It takes effect when that store returns.
+- **While stores are down in turn,** a change that only the missing store has is unknown to a database that was lost. It takes effect when that store returns. It is never a confirmed removal.
 - **A store whose creates can race** tells several writers that they have won. The model missed that, and s3s-fs showed it: 7 of 70 appends were lost. Reading an append back was not enough, since a slower racer could still replace it. So a writer first leaves its entry as a *bid*, under a name of its own in a folder for that position, and a reader lists that folder once the position exists. A create succeeds only if it found the position empty, so every confirmed bid is there before any reader looks. That costs a write for each append and a small listing for each entry read, and nothing while idle. Reading the bids only to fill a new database would have left out the databases that run. Entries were chained by hashes at first, but two stores with the same winners can have different bids, so one's mark must not pass in the other.
 - **A dump** has each hook's summed record in the column `hook`, so importing it is a union too. A row of an earlier release has no version. It yields to any record, except a removal from before its start.
 - **The old copies** are imported once into each database. That needs the only listing, which a node makes whole, sorts, and keeps for the following pages.

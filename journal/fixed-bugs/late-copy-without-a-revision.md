@@ -15,7 +15,7 @@ Subject: The index and webhooks
 
 The index cannot refuse the copy, so it makes both readings safe. It goes on signing with a secret that such a request has replaced, until a change names a revision. A receiver checks only the secret that it holds, so replacing a leaked one still works. An ID that such a request has removed is never used again.
 
-A late `POST` can still set a removed webhook again, or put back an earlier token. The list shows both, and no delivery is dropped.
+A late `POST` can still put back an earlier token, and no delivery is dropped. [A later fix](removed-webhook-came-back.md) keeps it from setting a removed webhook again.
 
 ## What lost
 

@@ -6,7 +6,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::{Extension, Router, extract, extract::State};
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES, PublicKey};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinStatus, MAX_SIGNED_BYTES, PublicKey};
 use tollgate_proto::v1::feed_server::FeedServer;
 use tollgate_proto::v1::locker_request::Action;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
@@ -18,6 +18,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
+use crate::lookup::OF_ANOTHER_ASSET;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Denied, Limits, LockerCall, Service, auth::bearer_token, stream::StreamSetup};
@@ -208,9 +209,14 @@ impl Tollgate for Grpc {
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
-        let (caller, bytes) = (self.payer(&request)?, &request.get_ref().coin);
+        let (caller, v1::CoinRequest { coin: bytes, any_asset }) = (self.payer(&request)?, request.get_ref());
         let status = match coin_id(bytes) {
-            Some(id) => self.service.look_up_coin(token(&request), id).await?,
+            Some(id) => match self.service.look_up_coin(token(&request), id).await? {
+                CoinStatus::Unspent(output) if !(output.asset.is_founding() || *any_asset) => {
+                    return Err(Status::failed_precondition(OF_ANOTHER_ASSET));
+                }
+                status => status,
+            },
             None => self.service.ask_coin(caller, coin(bytes)?).await,
         };
         Ok(Response::new(status.into()))
@@ -260,14 +266,15 @@ impl Tollgate for Grpc {
         let marks = marks.filter(|it| it.len() <= MOST_LOG_MARKS);
         let marks =
             marks.ok_or_else(|| Status::invalid_argument("the marks are too many, or are not a log's"))?;
+        let waits_for_all = asked.waits_for_all;
         let call = match asked.action() {
             Action::List => LockerCall::List { from: key? },
             Action::Get => LockerCall::Get { key: key? },
             Action::Put => {
                 LockerCall::Put { key: key?, value: asked.value.clone(), seen: asked.seen.clone() }
             }
-            Action::Read => LockerCall::Read { marks },
-            Action::Append => LockerCall::Append { marks, value: asked.value.clone() },
+            Action::Read => LockerCall::Read { marks, waits_for_all },
+            Action::Append => LockerCall::Append { marks, value: asked.value.clone(), waits_for_all },
         };
         or_retry(self.service.use_locker(token, call).await)
     }

@@ -16,6 +16,8 @@ use tollgate_payment::{
 
 use crate::{Caller, Denied, RecordRead, Scope, Service};
 
+/// A client that knows nothing of assets would take such a coin for one of the founding asset.
+pub(crate) const OF_ANOTHER_ASSET: &str = "the coin is of a registered asset. Upgrade this program, which must say that it knows of assets with `any_asset=true`";
 const UNREADABLE: Retry = Retry::new(RetryReason::ArchiveUnavailable, 200);
 const UNCONFIRMED: Retry = Retry::new(RetryReason::NoMajority, 200);
 

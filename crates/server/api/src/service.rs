@@ -194,8 +194,8 @@ pub enum LockerCall {
     List { from: u128 },
     Get { key: u128 },
     Put { key: u128, value: Bytes, seen: Vec<Bytes> },
-    Read { marks: Vec<[u8; 40]> },
-    Append { marks: Vec<[u8; 40]>, value: Bytes },
+    Read { marks: Vec<[u8; 40]>, waits_for_all: bool },
+    Append { marks: Vec<[u8; 40]>, value: Bytes, waits_for_all: bool },
 }
 
 /// Gives a whole payment within seconds, or says why it cannot be read now.

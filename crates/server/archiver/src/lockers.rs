@@ -19,9 +19,16 @@ impl Archiver {
         async { listing.await.ok()? }
     }
 
-    pub async fn read_locker_log(&self, locker: u128, marks: Vec<LogMark>) -> Option<Answers<LogPage>> {
+    pub async fn read_locker_log(
+        &self,
+        locker: u128,
+        marks: Vec<LogMark>,
+        waits_for_all: bool,
+    ) -> Option<Answers<LogPage>> {
         let archive = self.archive.clone();
-        let read = async move { archive.stores.on_working(|it| it.locker_log(locker).read(&marks)).await };
+        let read = async move {
+            archive.stores.on_working_or_slow(waits_for_all, |it| it.locker_log(locker).read(&marks)).await
+        };
         self.spawn(read).await.ok()?
     }
 
@@ -30,10 +37,15 @@ impl Archiver {
         locker: u128,
         marks: Vec<LogMark>,
         value: Bytes,
+        waits_for_all: bool,
     ) -> Option<Answers<()>> {
         let archive = self.archive.clone();
-        let append =
-            async move { archive.stores.on_working(|it| it.locker_log(locker).append(&marks, &value)).await };
+        let append = async move {
+            archive
+                .stores
+                .on_working_or_slow(waits_for_all, |it| it.locker_log(locker).append(&marks, &value))
+                .await
+        };
         self.spawn(append).await.ok()?
     }
 

@@ -17,6 +17,8 @@ const KEYS_AT_ONCE: usize = 1_000;
 const KEEP_LISTING_FOR: Duration = Duration::from_secs(180);
 /// So lockers take little of the stores' time from the ledger.
 static TURNS: Semaphore = Semaphore::const_new(8);
+/// Calls that wait for a slow store take no turn from those that need only one.
+static PATIENT_TURNS: Semaphore = Semaphore::const_new(32);
 /// A store may list in any order, so a page needs the whole listing, which can outlast a client's try. It is kept for the
 /// client's next try, and until its last page has been given.
 static LISTINGS: Mutex<BTreeMap<u128, (Instant, Listing)>> = Mutex::new(BTreeMap::new());
@@ -26,7 +28,13 @@ type Listing = Shared<BoxFuture<'static, Option<Arc<(BTreeMap<u128, u128>, bool)
 
 pub async fn answer(archiver: &Archiver, token: Option<&str>, call: LockerCall) -> Option<LockerReply> {
     let hash = Sha256::new_with_prefix("tollgate locker").chain_update(token.unwrap_or_default()).finalize();
-    let (locker, _turn) = (u128::from_be_bytes(*hash.first_chunk()?), TURNS.acquire().await.ok()?);
+    let turns = match call {
+        LockerCall::Read { waits_for_all: true, .. } | LockerCall::Append { waits_for_all: true, .. } => {
+            &PATIENT_TURNS
+        }
+        _ => &TURNS,
+    };
+    let (locker, _turn) = (u128::from_be_bytes(*hash.first_chunk()?), turns.acquire().await.ok()?);
     let reply = |items, is_partial| LockerReply { items, is_partial, logs: Vec::new() };
     Some(match call {
         LockerCall::List { from } => {
@@ -49,8 +57,8 @@ pub async fn answer(archiver: &Archiver, token: Option<&str>, call: LockerCall) 
             let items = each.iter().filter_map(|has_it| has_it.then(Bytes::new)).collect();
             reply(items, is_partial || each.contains(&false))
         }
-        LockerCall::Read { marks } => {
-            let Answers { each, is_partial } = archiver.read_locker_log(locker, marks).await?;
+        LockerCall::Read { marks, waits_for_all } => {
+            let Answers { each, is_partial } = archiver.read_locker_log(locker, marks, waits_for_all).await?;
             let log = |LogPage { values, end, has_more, is_unknown }| LockerLog {
                 values,
                 end: end.to_vec().into(),
@@ -59,8 +67,9 @@ pub async fn answer(archiver: &Archiver, token: Option<&str>, call: LockerCall) 
             };
             LockerReply { logs: each.into_iter().map(log).collect(), ..reply(Vec::new(), is_partial) }
         }
-        LockerCall::Append { marks, value } => {
-            let Answers { each, is_partial } = archiver.append_to_locker_log(locker, marks, value).await?;
+        LockerCall::Append { marks, value, waits_for_all } => {
+            let Answers { each, is_partial } =
+                archiver.append_to_locker_log(locker, marks, value, waits_for_all).await?;
             reply(vec![Bytes::new(); each.len()], is_partial)
         }
     })

@@ -185,6 +185,13 @@ impl IndexApi {
         .await
     }
 
+    /// Names the revision, as a URL that was removed needs.
+    pub async fn set_webhook_again(&self, owner: PublicKey, url: &str, secret: &str) -> Result<Value> {
+        let rest = format!("webhooks?revision={}", self.get(owner, "webhooks").await?["revision"]);
+        Self::success(self.about(Method::POST, owner, &rest).json(&json!({ "url": url, "secret": secret })))
+            .await
+    }
+
     /// The result of a request with this one transfer.
     pub async fn transfer(&self, transfer: &Value) -> Result<Value> {
         let request = self.request(Method::POST, "/v1/transfers").json(&json!({ "transfers": [transfer] }));

@@ -88,7 +88,10 @@ impl Thief<'_> {
             "GetStatus" => call!(get_status, about),
             "GetPayment" => call!(get_payment, about),
             "GetWatermark" => call!(get_watermark, about),
-            "GetCoin" => call!(get_coin, v1::CoinRequest { coin: [&key[..], &[0, 0]].concat().into() }),
+            "GetCoin" => call!(
+                get_coin,
+                v1::CoinRequest { coin: [&key[..], &[0, 0]].concat().into(), any_asset: false }
+            ),
             "GetAccess" => call!(get_access, v1::AccessRequest { owner: key, ..Default::default() }),
             "Reserve" => call!(reserve, v1::ReserveRequest { key: key.clone(), value: key }),
             "UseLocker" => {

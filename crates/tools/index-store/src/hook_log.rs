@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_payment::PublicKey;
 
 use crate::records::Records;
 use crate::sql::{Access, Value, row};
-use crate::{Database, Record};
+use crate::{Database, HookId, Record};
 
 /// How many of the stores.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,6 +109,25 @@ impl Database {
         let rows = look.run(sql, row![most]).await?;
         look.commit().await?;
         rows.iter().map(|it| Ok((it[0].decode()?, reach_in(&it[1])))).collect()
+    }
+
+    /// Every store has taken these. One that a store has since been seen to lose is left to be appended again.
+    pub async fn note_in_all_stores(&self, appended: &[Record]) -> Result<()> {
+        let mut records = self.records(Access::Write).await?;
+        let keys = Vec::from_iter(appended.iter().map(|it| row![&it.hook.id[..], it.version]));
+        let sql = "UPDATE records SET reach = 2 WHERE id = $1 AND version = $2 AND reach = 1";
+        records.transaction.run_each(sql, &keys).await?;
+        records.transaction.commit().await
+    }
+
+    /// Whether the owner has no such hook, and every store is known to have whatever record removed it.
+    pub async fn is_gone_from_all_stores(&self, owner: PublicKey, id: HookId) -> Result<bool> {
+        let mut look = self.pool.begin(Access::Glance).await?;
+        let sql = "SELECT record, reach, owner FROM records WHERE id = $1 ORDER BY version DESC LIMIT 1";
+        let latest = look.run(sql, row![&id[..]]).await?.pop();
+        look.commit().await?;
+        let Some(row) = latest.filter(|it| it[2].bytes() == owner.0) else { return Ok(true) };
+        Ok(row[0].decode::<Record>()?.is_removal && reach_in(&row[1]) == Reach::All)
     }
 
     /// Takes its own owners' records among some of the last release's copies. With the last ones, `read` is not `None`.

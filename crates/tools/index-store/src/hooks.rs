@@ -32,6 +32,13 @@ pub struct Hook {
 #[error("the owner's webhooks have changed since that revision; list them, and ask again with the new one")]
 pub struct Overtaken;
 
+/// A request that names no revision would set a removed hook again. It may be a late copy of the one that first set it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a webhook with this URL was removed; to set it again, add `?revision=` with the `revision` of the list"
+)]
+pub struct WasRemoved;
+
 /// An owner's next change, in the transaction that has given it its place.
 struct Turn<'a> {
     transaction: Transaction<'a>,
@@ -55,7 +62,21 @@ impl Database {
         if let Some(old) = turn.hooks.iter().find(|it| it.hook.url == hook.url) {
             (hook.id, turn.start) = (old.hook.id, old.start);
         } else {
-            hook.id = (u128::from_be_bytes(hook.id) ^ u128::from(turn.counts.1)).to_be_bytes();
+            let first_id = u128::from_be_bytes(hook.id);
+            if revision.is_none() {
+                // A removal has no URL, but the IDs that one URL has had differ only by a count.
+                let known = turn
+                    .transaction
+                    .run("SELECT id FROM records WHERE owner = $1", row![&hook.owner.0[..]])
+                    .await?;
+                for row in known {
+                    ensure!(
+                        u128::from_be_bytes(row[0].decode()?) ^ first_id > u128::from(turn.counts.1),
+                        WasRemoved
+                    );
+                }
+            }
+            hook.id = (first_id ^ u128::from(turn.counts.1)).to_be_bytes();
             let sql = "SELECT id FROM subscriptions WHERE owner = $1 UNION SELECT id FROM proposals WHERE owner = $1 AND id <> $2";
             if turn.transaction.run(sql, row![&hook.owner.0[..], &hook.id[..]]).await?.len() >= most {
                 return turn.transaction.commit().await.map(|()| None);

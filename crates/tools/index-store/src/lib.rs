@@ -37,7 +37,7 @@ pub use bodies::Place;
 pub use database::{Creation, Database, Layout, Misfit, State};
 pub use earlier::Lack;
 pub use hook_log::{LogCursor, LogPage, Reach};
-pub use hooks::{Hook, HookId, Overtaken};
+pub use hooks::{Hook, HookId, Overtaken, WasRemoved};
 pub use inbox::{Appended, complete_time, reader_range};
 pub use keys::{NONCE_OF_THE_REST, Paid, Terms};
 pub use posting::{Entry, Position, Posting, Totals};

@@ -103,6 +103,7 @@ pub async fn run(
             tasks.spawn(webhooks::run(index.clone(), database));
             tasks.spawn(webhooks::watch(index.clone(), database));
             tasks.spawn(webhooks::log::run(index.clone(), database));
+            tasks.spawn(webhooks::log::run_mending(index.clone(), database));
         }
     }
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -208,7 +208,7 @@ class Client:
     def coin(self, coin: Coin | CoinId | str) -> Coin | Absent:
         """The coin, if it is unspent. Given only an ID, the node reads the parent, which costs far more."""
         wanted = CoinId.parse(str(coin.id if isinstance(coin, Coin) else coin))
-        query = f"?owner={coin.owner}&amount={coin.amount:d}" if isinstance(coin, Coin) else ""
+        query = f"?owner={coin.owner}&amount={coin.amount:d}" if isinstance(coin, Coin) else "?any_asset=true"
         query += f"&asset={coin.asset}" if isinstance(coin, Coin) and coin.asset else ""
 
         def read(reply: Json) -> Coin | Absent:

@@ -42,6 +42,18 @@ impl<S: Send + Sync> FromRequestParts<S> for StatedCoin {
     }
 }
 
+/// Whether the query has `any_asset=true`.
+pub struct AnyAsset(pub bool);
+
+impl<S: Send + Sync> FromRequestParts<S> for AnyAsset {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let Query(query) = Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?;
+        Ok(Self(parameter(&query, "any_asset")?.unwrap_or(false)))
+    }
+}
+
 /// The query's `wait_ms`, or zero.
 pub struct WaitMs(pub u32);
 

@@ -18,10 +18,11 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::extract::{JsonBody, PathId, StatedCoin, WaitMs};
+use self::extract::{AnyAsset, JsonBody, PathId, StatedCoin, WaitMs};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};
 use crate::auth::{Payer, bearer_token};
+use crate::lookup::OF_ANOTHER_ASSET;
 use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::{ApiError, Scope, Service};
 
@@ -204,14 +205,16 @@ async fn get_record(
 /// Is this coin, with this owner, amount and asset, unspent?
 ///
 /// Unless owner and amount are both stated, the node reads the coin's parent, which costs far more. If either is, a missing `asset`
-/// means the founding one.
+/// means the founding one. By its ID alone, a coin of another asset is shown only with `any_asset=true`.
 #[utoipa::path(get, path = "/v1/coins/{id}", tag = "coins", params(
     ("id" = text::CoinId, Path),
     ("owner" = Option<text::Id32>, Query, nullable = false),
     ("amount" = Option<text::Amount>, Query, nullable = false),
     ("asset" = Option<text::Asset>, Query, nullable = false),
+    ("any_asset" = Option<bool>, Query, nullable = false),
 ), responses(
     (status = 200, body = CoinReply, description = "`spent_or_missing` is final. The others hold only so far."),
+    (status = 409, body = ApiError, description = "`other_asset`: the coin is of a registered asset."),
     Failures,
 ))]
 async fn get_coin(
@@ -219,6 +222,7 @@ async fn get_coin(
     headers: HeaderMap,
     State(service): Node,
     StatedCoin(id, owner, amount, asset): StatedCoin,
+    AnyAsset(any_asset): AnyAsset,
 ) -> Result<Json<CoinReply>, ApiError> {
     let status = match owner.zip(amount) {
         Some((owner, amount)) => {
@@ -236,6 +240,9 @@ async fn get_coin(
     };
     Ok(Json(match status {
         CoinStatus::Unspent(output) if is_misstated(output) => CoinReply::SpentOrMissing { id },
+        CoinStatus::Unspent(output) if !(output.asset.is_founding() || asset.is_some() || any_asset) => {
+            return Err(ApiError::new(StatusCode::CONFLICT, "other_asset", OF_ANOTHER_ASSET));
+        }
         CoinStatus::Unspent(Output { owner, amount, asset }) => {
             CoinReply::Unspent { id, owner, amount, asset }
         }

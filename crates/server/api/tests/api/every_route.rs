@@ -118,9 +118,9 @@ fn sample(route: &str) -> (String, Bytes) {
         "Tollgate/GetAccess" => {
             grpc(v1::AccessRequest { owner: SHOP.0.to_vec().into(), ..Default::default() }.encode_to_vec())
         }
-        "Tollgate/GetCoin" => {
-            grpc(v1::CoinRequest { coin: [&id.0[..], &[0, 0]].concat().into() }.encode_to_vec())
-        }
+        "Tollgate/GetCoin" => grpc(
+            v1::CoinRequest { coin: [&id.0[..], &[0, 0]].concat().into(), any_asset: false }.encode_to_vec(),
+        ),
         "Tollgate/Ask" => {
             let requests = [(1, ClientRequest::Submit(signed)), (2, ClientRequest::Status(id))];
             grpc(v1::Questions::pack(requests).next().unwrap().encode_to_vec())

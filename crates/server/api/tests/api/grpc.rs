@@ -79,18 +79,19 @@ async fn unary_calls_get_the_same_answers() {
     );
     assert_eq!(reply.unwrap().into_inner(), PaymentStatus::NotFound.into());
 
-    let request = authorized(v1::CoinRequest { coin: vec![1; 74].into() });
+    let request = authorized(v1::CoinRequest { coin: vec![1; 74].into(), any_asset: false });
     let (reply, ()) =
         tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Coin(CoinStatus::SpentOrMissing)]));
     assert_eq!(reply.unwrap().into_inner(), CoinStatus::SpentOrMissing.into());
 
     // By its ID alone, a coin is sought through its parent.
-    let request = authorized(v1::CoinRequest { coin: vec![1; 34].into() });
+    let request = authorized(v1::CoinRequest { coin: vec![1; 34].into(), any_asset: false });
     let (reply, ()) =
         tokio::join!(grpc.get_coin(request), api.answer(&[ClientResponse::Status(PaymentStatus::Expired)]));
     assert_eq!(reply.unwrap().into_inner(), CoinStatus::SpentOrMissing.into());
 
-    let short = grpc.get_coin(authorized(v1::CoinRequest { coin: vec![1; 35].into() })).await;
+    let short =
+        grpc.get_coin(authorized(v1::CoinRequest { coin: vec![1; 35].into(), any_asset: false })).await;
     assert_eq!(short.unwrap_err().code(), Code::InvalidArgument);
     let long = grpc.submit(authorized(v1::SubmitRequest { payment: vec![1; 1 << 20].into() })).await;
     assert_eq!(long.unwrap_err().code(), Code::OutOfRange);

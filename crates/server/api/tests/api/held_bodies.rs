@@ -86,7 +86,10 @@ async fn a_token_that_lapses_before_the_end_of_a_body_does_nothing() {
             "/tollgate.v1.Tollgate/GetStatus",
             grpc(v1::StatusRequest { payment_id: ID.0.to_vec().into(), wait_ms: 0 }.encode_to_vec()),
         ),
-        ("/tollgate.v1.Tollgate/GetCoin", grpc(v1::CoinRequest { coin: stated_coin.into() }.encode_to_vec())),
+        (
+            "/tollgate.v1.Tollgate/GetCoin",
+            grpc(v1::CoinRequest { coin: stated_coin.into(), any_asset: false }.encode_to_vec()),
+        ),
         ("/tollgate.v1.Tollgate/GetLeaders", grpc(Vec::new())),
     ];
     let mut served = Vec::new();

@@ -60,6 +60,7 @@ pub struct Mirror {
     doubted: Notify,
     late_calls: working::Lateness,
     late_listings: working::Lateness,
+    late_patient_calls: working::Lateness,
 }
 
 /// A probe that this node has left in a store.

@@ -18,6 +18,8 @@ const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
 /// A client's try lasts 4 s.
 const SLOW_LISTINGS_WITHIN: Duration = Duration::from_secs(3);
 const LONG_LISTINGS_WITHIN: Duration = Duration::from_secs(120);
+/// A node ends a request after 20 s.
+const SLOW_STORES_WITHIN: Duration = Duration::from_secs(18);
 
 pub struct Answers<T> {
     /// One for each store that has answered.
@@ -33,6 +35,21 @@ impl Mirrors {
         F: Future<Output = Result<T>>,
     {
         self.on_working_within(STRAGGLERS_WITHIN, |store| &store.late_calls, call).await
+    }
+
+    /// Like [`Self::on_working`], but a slow store is heard too if the caller `waits_for_all`.
+    pub async fn on_working_or_slow<'a, T, F>(
+        &'a self,
+        waits_for_all: bool,
+        call: impl Fn(&'a Archive) -> F,
+    ) -> Option<Answers<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        match waits_for_all {
+            true => self.on_working_within(SLOW_STORES_WITHIN, |store| &store.late_patient_calls, call).await,
+            false => self.on_working(call).await,
+        }
     }
 
     /// Like [`Self::on_working`], for a listing. While every store works, even a long one is waited for.

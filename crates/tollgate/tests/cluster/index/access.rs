@@ -111,3 +111,14 @@ async fn only_a_token_without_a_rate_limit_has_a_locker() {
         assert_eq!(client.use_locker(&request).await.is_ok(), has_one);
     }
 }
+
+/// It could log no webhook.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_whose_token_has_a_rate_limit_refuses_to_run() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let issue = "credential issue index --scope pay,feed".split(' ');
+    let token = String::from_utf8(cluster.local.command().args(issue).output().unwrap().stdout).unwrap();
+    let log =
+        exit_of(&mut index_on(&cluster, 0, &sqlite(&cluster, "index"), &["--token", token.trim()])).await;
+    assert!(log.contains("--no-rate-limit"), "{log}");
+}

@@ -1,9 +1,10 @@
-//! Each answer, transfer and webhook is about one asset.
+//! Each answer, look-up, transfer and webhook is about one asset.
 
 use futures::future::join_all;
 use serde_json::json;
 use tollgate_index_rig::{Behaviour, Receiver};
 use tollgate_payment::{Address, Asset};
+use tollgate_proto::v1::{CoinRequest, tollgate_client::TollgateClient};
 
 use super::transfers::{finish, outcome, transfer};
 use super::*;
@@ -81,7 +82,13 @@ async fn no_asset_counts_as_another() {
 
     let told = async || {
         let all = receiver.accepted().into_iter().map(|(_, it)| {
-            let payment = &it["data"]["payment"];
+            let is_founding = it["type"].as_str().unwrap().starts_with("payment.");
+            assert_eq!(
+                it["data"].get("payment").is_some(),
+                is_founding,
+                "a receiver may read it whatever the type"
+            );
+            let payment = &it["data"][if is_founding { "payment" } else { "asset_payment" }];
             let amount = number(&payment["received"]) + number(&payment["sent"]);
             format!("{} {amount} {}", it["type"].as_str().unwrap(), payment["asset"].as_str().unwrap_or("-"))
         });
@@ -95,4 +102,27 @@ async fn no_asset_counts_as_another() {
         "payment.sent 40 -",
     ];
     assert_eq!(Vec::from_iter(eventually("the webhooks", told).await), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coin_of_another_asset_is_shown_by_its_id_only_to_a_caller_that_knows_of_assets() {
+    let cluster = small_cluster().await;
+    let grpc = TollgateClient::connect(cluster.local.node(0).endpoint()).await.unwrap();
+    for asset in [Asset::FOUNDING, cluster.register("EUR").await] {
+        let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 40).of(asset)]));
+        cluster.accept_all(std::slice::from_ref(&mint)).await;
+        for any_asset in [false, true] {
+            let (coin, is_shown) = (mint.id().coin(0), any_asset || asset.is_founding());
+            let query = if any_asset { "?any_asset=true" } else { "" };
+            let url = format!("{}/v1/coins/{coin}{query}", cluster.local.node(0).endpoint());
+            let http = reqwest::Client::builder().no_proxy().build().unwrap();
+            let answer = IndexApi::answer(http.get(url)).await.unwrap();
+            assert_eq!(answer.1["amount"] == "40", is_shown, "{answer:?}");
+            assert_eq!(describe(answer), if is_shown { "200" } else { "409 other_asset" });
+
+            let coin = [&mint.id().0[..], &[0, 0]].concat().into();
+            let refusal = grpc.clone().get_coin(CoinRequest { coin, any_asset }).await.err();
+            assert_eq!(refusal.map(|it| it.code()), (!is_shown).then_some(tonic::Code::FailedPrecondition));
+        }
+    }
 }

@@ -10,6 +10,7 @@ use tollgate_proto::v1::{LockerRequest, locker_request::Action};
 
 use super::webhooks::told;
 use super::*;
+use crate::feed_command::shim;
 
 fn start(cluster: &TestCluster, disk: &Disk) -> IndexProcess {
     index_on(cluster, 0, &[disk.location()], &LOOPBACK)
@@ -42,12 +43,21 @@ fn block_lockers(cluster: &TestCluster) -> Vec<PathBuf> {
     cluster.local.archive_dirs().iter().map(|store| block_locker(store)).collect()
 }
 
+/// Until the SQLite file knows that every store has so many records.
+async fn wait_for_all_stores(disk: &Disk, records: usize) {
+    let have_them = format!(
+        "CREATE TEMP TABLE done (records CHECK (records = {records}));
+        INSERT INTO done SELECT count(*) FROM records WHERE reach = 2"
+    );
+    eventually("every store to have the records", async || disk.run(&have_them).ok()).await;
+}
+
 /// Moves the owner's only webhook to another receiver.
 async fn replace_webhook(index: &IndexProcess, owner: PublicKey, new: &Receiver) {
     let list = index.api.get(owner, "webhooks").await.unwrap();
     let old = format!("webhooks/{}", list["webhooks"][0]["id"].as_str().unwrap());
     assert_eq!(IndexApi::answer(index.api.about(Method::DELETE, owner, &old)).await.unwrap().0, 204);
-    index.api.set_webhook(owner, &new.url, Receiver::SECRET).await.unwrap();
+    index.api.set_webhook_again(owner, &new.url, Receiver::SECRET).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -97,6 +107,58 @@ async fn a_webhook_that_is_set_while_a_store_is_down_outlasts_its_database() {
     let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();
     let _index = start(&cluster, &empty);
     eventually("the delivery", async || told(&receiver).take(&paid)).await;
+}
+
+/// A database that is filled from the other store alone would bring the webhook back.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_takes_effect_at_once_and_is_confirmed_only_when_every_store_has_it() {
+    let (cluster, owner) = (small_cluster().await, new_key().public());
+    let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    let (index, stores) = (start(&cluster, &lost), cluster.local.archive_dirs());
+    let hook = index.api.set_webhook(owner, "http://127.0.0.1:1/gone", Receiver::SECRET).await.unwrap();
+    wait_for_all_stores(&lost, 1).await;
+    let remove =
+        || index.api.about(Method::DELETE, owner, &format!("webhooks/{}", hook["id"].as_str().unwrap()));
+    let is_gone = async |index: &IndexProcess| {
+        index.api.get(owner, "webhooks").await.unwrap()["webhooks"] == serde_json::json!([])
+    };
+
+    let locker = block_locker(&stores[1]);
+    let is_tried = async || {
+        assert_eq!(remove().send().await.unwrap().status(), 503);
+        is_gone(&index).await.then_some(())
+    };
+    eventually("the removal", is_tried).await;
+    assert_eq!(remove().send().await.unwrap().status(), 503, "404 would confirm it too");
+    unblock_locker(locker);
+    assert_eq!(describe(IndexApi::answer(remove()).await.unwrap()), "404 no_such_webhook");
+
+    drop(index);
+    block_locker(&stores[0]);
+    assert!(is_gone(&start(&cluster, &empty)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_store_gets_every_change() {
+    let (mut cluster, owner) = (small_cluster().await, new_key().public());
+    let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    let (library, stores) = (shim(&cluster, include_str!("slow_folder.c")), cluster.local.archive_dirs());
+    let variables = [("LD_PRELOAD", library), ("SLOW_FOLDER", stores[1].join("lockers"))];
+    let node = cluster.local.node_mut(0);
+    node.env.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
+    node.restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+    let index = start(&cluster, &lost);
+    index.api.set_webhook(owner, "http://127.0.0.1:1/kept", Receiver::SECRET).await.unwrap();
+    wait_for_all_stores(&lost, 1).await;
+    drop(index);
+
+    let node = cluster.local.node_mut(0);
+    node.env.retain(|(name, _)| name != "LD_PRELOAD");
+    node.restart().unwrap();
+    block_locker(&stores[0]);
+    let list = start(&cluster, &empty).api.get(owner, "webhooks").await.unwrap();
+    assert_eq!(list["webhooks"][0]["url"], "http://127.0.0.1:1/kept");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -243,9 +305,7 @@ async fn the_last_releases_copies_fill_an_empty_database_and_are_not_needed_agai
             [&hook["id"], &hook["url"]],
             ["4e7cb69d9a2a12efeefdf08b88bddf31", "http://127.0.0.1:9000/kept"]
         );
-        let is_in_all_stores = "CREATE TEMP TABLE done (records CHECK (records = 2));
-            INSERT INTO done SELECT count(*) FROM records WHERE reach = 2";
-        eventually("the log to have it", async || disk.run(is_in_all_stores).ok()).await;
+        wait_for_all_stores(&disk, 2).await;
         _ = fs::remove_file(&placed);
     }
 }

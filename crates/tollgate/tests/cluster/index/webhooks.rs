@@ -170,7 +170,10 @@ async fn late_copies_of_requests_without_a_revision_stop_no_delivery() {
         let path = format!("webhooks/{}", set().await.unwrap().1["id"].as_str().unwrap());
         let delete = || IndexApi::answer(index.api.about(Method::DELETE, shop.public(), &path));
         assert_eq!(delete().await.unwrap().0, 204);
-        let confirmed = index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+        assert_eq!(describe(set().await.unwrap()), "409 webhook_was_removed revision");
+        assert_eq!(index.api.get(shop.public(), "webhooks").await.unwrap()["webhooks"], json!([]));
+        let confirmed =
+            index.api.set_webhook_again(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
 
         assert_eq!(set().await.unwrap().1["id"], confirmed["id"]);
         let paid = mint(&cluster, &shop, &[5], b"").await.id().to_string();

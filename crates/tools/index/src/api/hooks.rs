@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 use tollgate_api::ApiError;
-use tollgate_index_store::{Hook, Overtaken, Record};
+use tollgate_index_store::{Hook, Overtaken, Reach, Record, WasRemoved};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
@@ -55,6 +55,7 @@ pub(super) struct Webhooks {
 #[into_params(parameter_in = Query)]
 pub(super) struct ChangeQuery {
     /// The list's `revision`. The request is refused if another has been served since, so a late copy of it undoes nothing.
+    /// Setting a URL that was removed needs it.
     revision: Option<u64>,
 }
 
@@ -123,6 +124,8 @@ pub(super) async fn get_webhooks(caller: Caller) -> Reply<Webhooks> {
 }
 
 /// Remove a webhook, with all that it has yet to be sent
+///
+/// Deliveries stop once one store of the archive has the removal. It is confirmed only once all have it.
 #[utoipa::path(delete, path = "/v1/owners/{address}/webhooks/{id}", tag = "webhooks",
     params(("address" = String, Path), ("id" = String, Path), ChangeQuery),
     responses((status = 204, description = "It is gone."), (status = 404, body = ApiError, description = "There is none."), Failures))]
@@ -135,19 +138,34 @@ pub(super) async fn remove_webhook(
     let absent =
         || ApiError::new(StatusCode::NOT_FOUND, "no_such_webhook", "the owner has no webhook with this ID");
     let id = hex::FromHex::from_hex(&path["id"]).map_err(|_| absent())?;
-    follow_log(&caller).await?;
+    let read = follow_log(&caller).await?;
     caller.judge().await?;
-    let removal = caller.database().propose_removal(caller.owner, id, query.revision, now_us()).await;
-    commit(&caller, &removal.map_err(change_failed)?.ok_or_else(absent)?)
+    let (database, log) = (caller.database(), &caller.api.index.log);
+    let removal = database.propose_removal(caller.owner, id, query.revision, now_us()).await;
+    // A database may be filled from any one store, so a hook is gone for good only if none would bring it back.
+    let unconfirmed = || {
+        let why = "the index cannot confirm a removal until every store of the archive has it";
+        unavailable("index_unavailable", why)
+    };
+    if let Some(record) = removal.map_err(change_failed)? {
+        let is_in_all = commit(&caller, &record).await? == Reach::All;
+        return is_in_all.then_some(StatusCode::NO_CONTENT).ok_or_else(unconfirmed);
+    }
+    let is_gone = async {
+        let has_read_all = read == Reach::All
+            || log.read_patiently(caller.database_number(), database).await? == (Reach::All, true);
+        Ok(has_read_all && database.is_gone_from_all_stores(caller.owner, id).await?)
+    };
+    Err(if with_log(is_gone).await? { absent() } else { unconfirmed() })
+}
+
+async fn follow_log(caller: &Caller) -> Result<Reach, ApiError> {
+    with_log(caller.api.index.log.follow(caller.database_number(), caller.database()))
         .await
-        .map(|()| StatusCode::NO_CONTENT)
+        .map(|it| it.reach)
 }
 
-async fn follow_log(caller: &Caller) -> Result<(), ApiError> {
-    with_log(caller.api.index.log.follow(caller.database_number(), caller.database())).await.map(drop)
-}
-
-async fn commit(caller: &Caller, record: &Record) -> Result<(), ApiError> {
+async fn commit(caller: &Caller, record: &Record) -> Result<Reach, ApiError> {
     with_log(caller.api.index.log.commit(caller.database(), record)).await
 }
 
@@ -162,6 +180,9 @@ async fn with_log<T>(work: impl Future<Output = anyhow::Result<T>>) -> Result<T,
 }
 
 fn change_failed(error: anyhow::Error) -> ApiError {
+    if error.is::<WasRemoved>() {
+        return ApiError::new(StatusCode::CONFLICT, "webhook_was_removed", error).at_field("revision");
+    }
     match error.is::<Overtaken>() {
         true => ApiError::new(StatusCode::CONFLICT, "webhooks_changed", error).retry_after(Duration::ZERO),
         false => database_failed(error),

@@ -3,6 +3,7 @@
 //! Others read the archive too. The seal's key comes from the index's token, of which the cluster stores only a hash.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -18,6 +19,8 @@ pub(super) const RECORDS_PER_ENTRY: usize = 16;
 /// A page of a listing has so many, unless it is the last.
 const KEYS_AT_ONCE: usize = 1_000;
 const COPIES_AT_ONCE: usize = 8;
+/// It outlasts a node's wait for a slow store.
+const PATIENCE: Duration = Duration::from_secs(21);
 
 /// What the last release kept of each owner: for each hook the time of its last change, a flag, and the hook with its start.
 type OldCopy = (PublicKey, BTreeMap<HookId, (u64, bool, Option<(Hook, u64)>)>);
@@ -25,17 +28,27 @@ type OldCopy = (PublicKey, BTreeMap<HookId, (u64, bool, Option<(Hook, u64)>)>);
 pub(super) struct Locker {
     client: Client,
     key: LessSafeKey,
+    waits_for_all: bool,
 }
 
 impl Locker {
     pub fn new(client: Client, token: &str) -> Self {
         let key = hmac::sign(&hmac::Key::new(HMAC_SHA256, b"tollgate index hooks 1 seal"), token.as_bytes());
         let key = UnboundKey::new(&CHACHA20_POLY1305, key.as_ref()).expect("both have 32 bytes");
-        Self { client, key: LessSafeKey::new(key) }
+        Self { client, key: LessSafeKey::new(key), waits_for_all: false }
+    }
+
+    /// Its reads and appends wait for a slow store too.
+    pub fn patient(self) -> Self {
+        Self {
+            client: self.client.with_patience(PATIENCE).with_deadline(2 * PATIENCE),
+            waits_for_all: true,
+            ..self
+        }
     }
 
     pub async fn read(&self, from: &LogCursor) -> Result<(Vec<LogPage>, Reach)> {
-        let reply = self.client.use_locker(&log_request(Action::Read, from)).await?;
+        let reply = self.client.use_locker(&self.log_request(Action::Read, from)).await?;
         let page = |log: &LockerLog| {
             let mut records = Vec::new();
             for entry in log.values.iter().filter_map(|it| self.open(it, &[])) {
@@ -57,7 +70,7 @@ impl Locker {
         sealed.ok().context("cannot seal the records")?;
         let request = LockerRequest {
             value: [&nonce[..], &bytes].concat().into(),
-            ..log_request(Action::Append, near)
+            ..self.log_request(Action::Append, near)
         };
         Ok(reach(&self.client.use_locker(&request).await?))
     }
@@ -96,17 +109,22 @@ impl Locker {
         database.take_old_copies(Vec::new(), read).await
     }
 
+    fn log_request(&self, action: Action, cursor: &LogCursor) -> LockerRequest {
+        let marks = cursor.marks().map(|it| it.clone().into()).collect();
+        LockerRequest {
+            action: action.into(),
+            marks,
+            waits_for_all: self.waits_for_all,
+            ..LockerRequest::default()
+        }
+    }
+
     /// Gives `None` for a value that is damaged, or is another's. The other stores make up for it.
     fn open(&self, value: &[u8], label: &[u8]) -> Option<Vec<u8>> {
         let (nonce, sealed) = value.split_first_chunk::<NONCE_LEN>()?;
         let (nonce, mut sealed) = (Nonce::assume_unique_for_key(*nonce), sealed.to_vec());
         self.key.open_in_place(nonce, Aad::from(label), &mut sealed).ok().map(|it| it.to_vec())
     }
-}
-
-fn log_request(action: Action, cursor: &LogCursor) -> LockerRequest {
-    let marks = cursor.marks().map(|it| it.clone().into()).collect();
-    LockerRequest { action: action.into(), marks, ..LockerRequest::default() }
 }
 
 fn reach(reply: &LockerReply) -> Reach {

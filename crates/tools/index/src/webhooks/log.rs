@@ -1,11 +1,12 @@
 //! Keeping the databases up with the log of webhooks' records in the stores, and writing to it.
 //!
 //! A database reads the log to its end every second, and before each request. It appends the records that a store may lack.
+//! Those reads go on without a slow store, so such a store gets its records from calls that wait for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Error};
@@ -22,6 +23,7 @@ const MEND_EVERY: Duration = Duration::from_secs(60);
 
 pub(crate) struct Log {
     locker: Locker,
+    patient: Locker,
     /// One for each database.
     followers: Vec<Follower>,
     /// Requests that wait for the same turn share an entry.
@@ -40,14 +42,14 @@ struct Follower {
 pub(crate) struct Followed {
     pub began: Instant,
     pub stamp: u64,
-    /// `None` if the nodes give this index no locker. It then works from its databases alone.
-    reach: Reach,
+    pub reach: Reach,
 }
 
 impl Log {
     pub fn new(client: Client, token: Option<&str>, databases: usize) -> Self {
         Self {
-            locker: Locker::new(client, token.unwrap_or_default()),
+            locker: Locker::new(client.clone(), token.unwrap_or_default()),
+            patient: Locker::new(client, token.unwrap_or_default()).patient(),
             followers: (0..databases).map(|_| Follower::default()).collect(),
             waiting: parking_lot::Mutex::default(),
             appending: Mutex::default(),
@@ -66,7 +68,7 @@ impl Log {
             return Ok(last);
         }
         let began = Instant::now();
-        let (stamp, reach) = or_without_locker(self.read_to_end(number, database).await, (0, Reach::None))?;
+        let (stamp, reach) = self.read_to_end(number, database).await?;
         Ok(*follower.last.lock().insert(Followed { began, stamp, reach }))
     }
 
@@ -82,8 +84,8 @@ impl Log {
         }
     }
 
-    /// Makes a proposed change. It fails unless some store has taken it.
-    pub async fn commit(&self, database: &Database, record: &Record) -> Result<()> {
+    /// Makes a proposed change. It fails unless some store has taken it, and says how many have.
+    pub async fn commit(&self, database: &Database, record: &Record) -> Result<Reach> {
         let ((near, _), (sender, mut outcome)) = (database.log_cursor().await?, oneshot::channel());
         self.waiting.lock().push((record.clone(), sender));
         let reach = loop {
@@ -99,46 +101,81 @@ impl Log {
                 waiting.drain(..count).unzip()
             };
             if !records.is_empty() {
-                let reach = or_without_locker(self.locker.append(&records, &near).await, Reach::None);
+                let reach = self.locker.append(&records, &near).await;
                 for sender in senders {
                     _ = sender.send(reach.as_ref().copied().map_err(|error| anyhow!("{error:#}")));
                 }
             }
         };
-        database.take_proposed(record, reach).await
+        database.take_proposed(record, reach).await.map(|()| reach)
     }
 
-    /// Follows the log, and appends some records that a store lacks. Returns whether there may be more.
-    async fn step(&self, number: usize, database: &Database, mend_at: &mut Instant) -> Result<bool> {
-        // A record that a request has just appended gets the chance to be read back first.
+    /// Follows the log, and appends some records that no store may have. Returns whether there may be more.
+    async fn step(&self, number: usize, database: &Database, import_at: &mut Instant) -> Result<bool> {
         let before = within_time(number, database.unpublished(PUBLISH_AT_ONCE)).await?;
-        let mut reach = self.follow(number, database).await?.reach;
-        if Instant::now() < *mend_at {
-            reach = reach.min(Reach::Some);
-        }
+        let reach = self.follow(number, database).await?.reach;
         let (near, old_copies) = database.log_cursor().await?;
-        if old_copies < reach {
-            *mend_at = Instant::now() + MEND_EVERY;
+        if old_copies < reach && Instant::now() >= *import_at {
+            *import_at = Instant::now() + MEND_EVERY;
             self.locker.import_old_copies(database).await?;
         }
-        let lacking = database.unpublished(PUBLISH_AT_ONCE).await?.into_iter();
-        let due = lacking.filter(|it| it.1 < reach && before.iter().any(|(record, _)| *record == it.0));
-        let due = Vec::from_iter(due.map(|it| it.0));
+        let due = still_lacking(database, &before, Reach::Some).await?;
         for records in due.chunks(RECORDS_PER_ENTRY) {
-            if self.locker.append(records, &near).await? < reach {
-                *mend_at = Instant::now() + MEND_EVERY;
-                break;
-            }
+            self.locker.append(records, &near).await?;
         }
         Ok(due.len() >= RECORDS_PER_ENTRY)
     }
+
+    /// Gives the database a page of each store's log, even a slow store's. Also returns whether that was the end.
+    pub async fn read_patiently(&self, number: usize, database: &Database) -> Result<(Reach, bool)> {
+        let (cursor, _) = within_time(number, database.log_cursor()).await?;
+        let (pages, reach) = self.patient.read(&cursor).await?;
+        let stamp = within_time(number, database.take_pages(&cursor, &pages, reach, now_us())).await?;
+        Ok((reach, stamp.is_some()))
+    }
+
+    /// Appends some records that a store lacks, if all stores answer. Returns how long to pause.
+    async fn mend(&self, number: usize, database: &Database) -> Result<Duration> {
+        let before = within_time(number, database.unpublished(PUBLISH_AT_ONCE)).await?;
+        if before.is_empty() || self.read_patiently(number, database).await?.0 < Reach::All {
+            return Ok(RETRY_AFTER);
+        }
+        let due = still_lacking(database, &before, Reach::All).await?;
+        for records in due.chunks(RECORDS_PER_ENTRY) {
+            if self.patient.append(records, &database.log_cursor().await?.0).await? < Reach::All {
+                tracing::warn!("a store of the archive has not taken some records of webhooks");
+                return Ok(MEND_EVERY);
+            }
+            // The cursor must pass the records in every store, or a store could go back without them unnoticed.
+            if self.read_patiently(number, database).await?.0 == Reach::All {
+                database.note_in_all_stores(records).await?;
+            }
+        }
+        Ok(if due.len() >= RECORDS_PER_ENTRY { Duration::ZERO } else { RETRY_AFTER })
+    }
 }
 
+/// Those from `before` a read of the log that still have less than this reach. So a record that a request has just appended
+/// gets the chance to be read back first.
+async fn still_lacking(database: &Database, before: &[(Record, Reach)], reach: Reach) -> Result<Vec<Record>> {
+    let lacking = database.unpublished(PUBLISH_AT_ONCE).await?.into_iter();
+    let due = lacking.filter(|it| it.1 < reach && before.iter().any(|(record, _)| *record == it.0));
+    Ok(due.map(|it| it.0).collect())
+}
+
+/// Fails if the nodes give the index's token no locker at all. One that is revoked later only makes the index unready.
 pub(crate) async fn run(index: Arc<Index>, number: usize) -> Result<()> {
-    let mut mend_at = Instant::now();
+    let mut import_at = Instant::now();
     loop {
-        let step = index.log.step(number, &index.databases[number], &mut mend_at).await;
+        let step = index.log.step(number, &index.databases[number], &mut import_at).await;
         if let Err(error) = &step {
+            if let Some(Error::Denied(why)) = error.downcast_ref()
+                && index.log.followers.iter().all(|it| it.last.lock().is_none())
+            {
+                bail!(
+                    "the index cannot keep its log of webhooks: {why}. Its token needs `--scope pay,feed --no-rate-limit`"
+                );
+            }
             index.meters.note_failure(Task::WebhookLog);
             tracing::warn!("{} cannot follow the log of webhooks: {error:#}", name(number));
         }
@@ -148,8 +185,14 @@ pub(crate) async fn run(index: Arc<Index>, number: usize) -> Result<()> {
     }
 }
 
-fn or_without_locker<T>(outcome: Result<T>, without: T) -> Result<T> {
-    outcome.or_else(|error| {
-        if matches!(error.downcast_ref(), Some(Error::Denied(_))) { Ok(without) } else { Err(error) }
-    })
+/// It has a task of its own, so that waiting for a slow store delays neither requests nor deliveries.
+pub(crate) async fn run_mending(index: Arc<Index>, number: usize) -> Result<()> {
+    loop {
+        let pause = index.log.mend(number, &index.databases[number]).await.unwrap_or_else(|error| {
+            index.meters.note_failure(Task::WebhookLog);
+            tracing::warn!("{} cannot mend the log of webhooks: {error:#}", name(number));
+            RETRY_AFTER
+        });
+        sleep(pause).await;
+    }
 }
