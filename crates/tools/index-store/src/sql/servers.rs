@@ -78,7 +78,6 @@ impl Servers {
     pub async fn connect(&self, writes: bool) -> Result<Session> {
         let session = self.connect_to_any(writes).await?;
         self.sessions_last.get_or_try_init(|| self.refuse_pooler(&session)).await?;
-        *self.in_use.lock() = Some(session.server);
         Ok(session)
     }
 
@@ -155,10 +154,12 @@ impl Servers {
                 .context("cannot connect")
                 .flatten()
             {
-                Ok(session) => {
-                    self.first.store(number, Relaxed);
+                Ok(session) if self.first.load(Relaxed) == number => {
+                    *self.in_use.lock() = Some(session.server);
                     return Ok(session);
                 }
+                // A frozen server that wakes ends the logins that were waiting for it.
+                Ok(_) => error = anyhow!("the host was passed over meanwhile"),
                 Err(cause) => error = cause,
             }
             // The caller may give up before the next host has answered.
