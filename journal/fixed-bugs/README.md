@@ -445,12 +445,15 @@
 - [The index's listener lacked the guards of a node's](index-listener-lacks-guards.md)
 - [The index did not work on a drill](index-on-a-drill.md)
 - [After a restart of the primary, the index went on reading from its standby](index-read-from-a-standby.md)
+- [After a failover the index read the old primary, and wrote to the new one](index-read-the-old-primary.md)
 - [An index of 1.0.0 with very many webhooks could not be upgraded](index-upgrade-timed-out.md)
 - [With many webhooks, a lost database got none back](large-locker-is-never-listed.md)
 - [A late copy of a request deleted a confirmed webhook, or gave it a secret that nobody knew](late-copy-undoes-a-webhook.md)
 - [A late request without a revision stopped a webhook's deliveries](late-copy-without-a-revision.md)
+- [An index whose token had a rate limit confirmed webhooks that it never logged](limited-token-logged-no-webhook.md)
 - [A dump that was loaded after the index's start revived a removed webhook](loaded-dump-revives-a-webhook.md)
 - [An old database sent webhooks to removed URLs, and signed with replaced secrets](old-database-sent-before-merging.md)
+- [A shop that knew nothing of assets took 40 points for an order of 40](old-shop-took-another-asset.md)
 - [One database that took no writes stopped the index for every owner](one-database-stops-the-index.md)
 - [The pages of `coins` were about different moments](pages-of-coins.md)
 - [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
@@ -462,9 +465,11 @@
 - [A wallet's receipt passed for a sale, so one sale was refunded twice](receipt-passed-for-a-sale.md)
 - [A database that had gone back refused a key whose body could still be accepted](refusal-beside-a-live-body.md)
 - [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
+- [A removed webhook was sent payments again](removed-webhook-came-back.md)
 - [A database that was down when `--readers` changed ended the index when it returned](returning-database-ended-the-index.md)
 - [A silent database stalled the owners of the others](slow-database-stalled-the-others.md)
 - [Beside a store that hung, a slow listing never brought webhooks back](slow-listing-beside-a-hung-store.md)
+- [A slow store never got a webhook's record](slow-store-got-no-webhooks.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [A payout began without the money, and four other faults of transfers](transfers-under-test.md)
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
