@@ -43,6 +43,9 @@ pub struct Args {
     /// A key of node.toml and its value, for every node of the local cluster
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = key_and_value)]
     pub(crate) node_settings: Vec<(String, String)>,
+    /// Whether the cluster has TLS and tokens [default: it depends on the scenario]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) tokens: Option<bool>,
     /// Run the nodes from another build of `tollgate`, such as one from before a fix [default: this one]
     #[arg(long, value_name = "FILE")]
     pub(crate) binary: Option<PathBuf>,

@@ -76,6 +76,8 @@ pub enum RecordEntry {
     Shards(Vec<u32>),
     /// The cluster has ended for good, so payments that were in doubt stay so.
     Destroyed,
+    /// The destroyed cluster's archive holds this payment, at or below the time up to which it is complete.
+    Outlived(ShortId),
 }
 
 /// One request to one endpoint, and its reply. A retry is an exchange of its own.

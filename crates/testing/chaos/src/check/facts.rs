@@ -26,6 +26,8 @@ pub struct Facts {
     is_destroyed: bool,
     /// The inputs of those payments.
     doubted_inputs: HashSet<ShortCoinId>,
+    /// The complete part of a destroyed cluster's archive.
+    outlived: HashSet<ShortId>,
 }
 
 /// What one record establishes, on its own clock.
@@ -87,6 +89,7 @@ impl Facts {
             called_spent_before_expiry: HashSet::new(),
             is_destroyed: false,
             doubted_inputs: HashSet::new(),
+            outlived: HashSet::new(),
         }
     }
 
@@ -109,6 +112,7 @@ impl Facts {
                 _ = self.called_spent_before_expiry.insert(*parent)
             }
             RecordEntry::Destroyed => self.is_destroyed = true,
+            RecordEntry::Outlived(payment) => _ = self.outlived.insert(*payment),
             RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
             RecordEntry::Archived(_)
             | RecordEntry::ArchiveRead
@@ -137,11 +141,19 @@ impl Facts {
                 let description = format_args!("{other:?} and {payment:?} both spent {coin:?}");
                 judgement.violation(Promise::NoDoubleSpend, description);
             }
-            if !self.is_accepted(&coin.parent) {
+            if !self.may_be_parent_of(&coin.parent, payment) {
                 let description = format_args!("{payment:?} spent {coin:?}, whose parent was not accepted");
                 judgement.violation(Promise::AllOrNothing, description);
             }
         }
+    }
+
+    /// A destroyed cluster may have owed the parent its answer. The archive then decides, if it reaches as far as the child,
+    /// whose timestamp is the later one.
+    fn may_be_parent_of(&self, parent: &ShortId, child: &ShortId) -> bool {
+        self.is_accepted(parent)
+            || (self.may_be_accepted(parent)
+                && (self.outlived.contains(parent) || !self.outlived.contains(child)))
     }
 
     /// Passes each proof of acceptance on to the payment's ancestors. Needs [`Facts::learn_spends`] to be complete.

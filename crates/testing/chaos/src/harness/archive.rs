@@ -50,6 +50,28 @@ impl Harness {
         self.report.figure("archived", archived as f64);
         Ok(())
     }
+
+    /// Records the part of a destroyed cluster's archive that is complete, which settles payments that got no answer.
+    pub(super) async fn read_what_outlived(&mut self) -> Result<()> {
+        let (ledger, store) = (self.cluster.ledger()?, Store::directory(&self.cluster.archive_dir())?);
+        let archive = Archive::open(store, ledger.id, self.epoch, ArchiveLimits::default()).await?;
+        let survey = archive.survey(Depth::Headers).await?;
+        let (complete_until, mut outlived) = (survey.consistent_time(), 0);
+        for stream in &survey.streams {
+            let mut cursor = stream.origin;
+            while cursor != stream.end
+                && let Some(segment) = archive.segment_at(&cursor).await?
+            {
+                for payment in segment.payments.iter().filter(|it| it.timestamp <= complete_until) {
+                    self.recording_client.record.write(&RecordEntry::Outlived(payment.id.into()));
+                    outlived += 1;
+                }
+                cursor = segment.header.end;
+            }
+        }
+        self.report.figure("outlived", f64::from(outlived));
+        Ok(())
+    }
 }
 
 /// Our clients sign deterministically, so bytes that have the right ID and valid signatures are those that were sent.

@@ -35,7 +35,7 @@ use crate::operator::Operator;
 use crate::record::{Micros, Outage, RecordEntry};
 use crate::recording_client::RecordingClient;
 use crate::report::ScenarioReport;
-use crate::scenarios::{Scenario, measure_rest};
+use crate::scenarios::{Scenario, USUAL_SECONDS, measure_rest};
 use crate::traffic::{LoadArgs, RecordedLoad};
 
 const WARM_UP_S: f64 = 2.0;
@@ -84,6 +84,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     let nodes = if scenario.is_large { args.nodes.into() } else { scenario.nodes };
     let mut spec = Spec {
         witnesses: scenario.witnesses,
+        secure: args.tokens.unwrap_or(scenario.has_tokens()),
         proxied: !scenario.is_timed && !scenario.is_large,
         settings: frequent_upkeep.chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
@@ -123,8 +124,13 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     let endpoints = endpoints_of(&cluster)?;
     let operator = Operator::new(&endpoints)?;
     let (coins, seconds) = (args.load.coins, args.seconds.unwrap_or(scenario.seconds));
-    let mut report =
-        ScenarioReport { scenario: scenario.name, seed: args.seed, coins, ..ScenarioReport::default() };
+    let mut report = ScenarioReport {
+        scenario: scenario.name,
+        seed: args.seed,
+        coins,
+        is_long: seconds >= USUAL_SECONDS,
+        ..ScenarioReport::default()
+    };
     if scenario.is_large {
         report.figure("nodes", nodes as f64);
         report.figure("formed_s", started.elapsed().as_secs_f64());
@@ -175,6 +181,9 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     harness.last_round_starts = Instant::now() + Duration::from_secs(seconds);
     if let Err(error) = (scenario.play)(&mut harness).await {
         harness.fail(Promise::Scenario, format_args!("{error:#}"));
+    }
+    for what in harness.report.broken_promises() {
+        harness.fail(Promise::Scenario, what);
     }
     if let Err(error) = harness.close().await {
         harness.fail(Promise::Recovers, format_args!("{error:#}"));
@@ -285,7 +294,7 @@ impl Harness {
     async fn close(&mut self) -> Result<()> {
         if let Some(ended) = self.ended {
             self.possible_outage(ended..self.now(), &[IdRange::ALL]);
-            return Ok(());
+            return self.read_what_outlived().await;
         }
         let recovered = self.recover().await;
         if self.traffic.run().is_some() {

@@ -6,6 +6,7 @@ use super::zone_loss::{demand_service, watch_backlog};
 use super::{Scenario, archive_outage::exchange};
 use crate::harness::Harness;
 use crate::operator::{numbers, ranges_on};
+use crate::report::Limit;
 
 pub const ZONE_AND_STORE: Scenario = Scenario {
     changes_the_cluster: true,
@@ -40,7 +41,7 @@ async fn lose_zone(harness: &mut Harness) -> Result<()> {
         }
     }
     let seconds = watch_backlog(harness).await;
-    harness.report.at_most("throughput_back_s", seconds, 3.0);
+    harness.report.at_most(Limit::Aim, "throughput_back_s", seconds, 3.0);
     demand_service(harness).await?;
     let seconds = harness.recover().await?;
     harness.report.worst("recovery_s", seconds);
@@ -95,7 +96,7 @@ pub(super) async fn without_stores(
 
 pub(super) async fn demand_prompt_payments(harness: &mut Harness) -> Result<()> {
     let tally = harness.stop_load().await?;
-    harness.report.at_most("slowest_payment_s", tally.window().quantile_ms(1.0) / 1e3, 3.0);
+    harness.report.at_most(Limit::Aim, "slowest_payment_s", tally.window().quantile_ms(1.0) / 1e3, 3.0);
     harness.demand_no_failed_payments(&tally);
     Ok(())
 }

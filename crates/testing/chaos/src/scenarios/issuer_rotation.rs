@@ -236,9 +236,9 @@ pub(super) async fn restore(old: &LocalCluster) -> Result<LocalCluster> {
     let hash = printed.split_whitespace().skip_while(|word| *word != "--approve").nth(1);
     let plan = old.dir().join("restore-plan.json").display().to_string();
     let found = ["restore", "found", "--plan", &plan, "--approve", hash.context("the plan has no hash")?];
-    let Spec { binary, cores_per_node, .. } = old.spec().clone();
+    let Spec { binary, cores_per_node, secure, .. } = old.spec().clone();
     let settings = vec![("archive_interval_s".into(), "1".into())];
-    let spec = Spec { binary, cores_per_node, settings, ..Spec::new(3) };
+    let spec = Spec { binary, cores_per_node, secure, settings, ..Spec::new(3) };
     let mut new =
         LocalCluster::temporary_by(spec, |folder, spec| LocalCluster::create_by(folder, spec, &found))?;
     new.start().await?;

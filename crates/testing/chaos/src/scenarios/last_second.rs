@@ -9,6 +9,7 @@ use crate::faults::disk::Backup;
 use crate::harness::Harness;
 use crate::record::RecordedReply;
 use crate::recording_client::{at_once, submit};
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
@@ -51,7 +52,7 @@ async fn roll_back(harness: &mut Harness) -> Result<()> {
     );
     harness.kill(&nodes);
     let lost = harness.now();
-    harness.report.at_most("rolled_back_s", harness.seconds_since(resumed), 1.0);
+    harness.report.at_most(Limit::Aim, "rolled_back_s", harness.seconds_since(resumed), 1.0);
 
     let true_disks = Backup::of(folders, harness.cluster.dir())?;
     old_disks.put_back()?;

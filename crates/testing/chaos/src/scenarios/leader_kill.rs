@@ -6,6 +6,7 @@ use rand::RngExt;
 use super::Scenario;
 use crate::harness::Harness;
 use crate::operator::numbers;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     Scenario::new("leader-kill", "Kill leaders, one after another", |harness| Box::pin(play(harness)));
@@ -26,6 +27,6 @@ async fn play(harness: &mut Harness) -> Result<()> {
         }
     }
     let slowest_ms = harness.stop_load().await?.window().quantile_ms(1.0);
-    harness.report.at_most("slowest_ms", slowest_ms, 2000.0);
+    harness.report.at_most(Limit::Aim, "slowest_ms", slowest_ms, 2000.0);
     Ok(())
 }

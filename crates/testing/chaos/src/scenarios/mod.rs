@@ -121,6 +121,10 @@ pub const ALL: &[Scenario] = &[
     hot::hostile::SCENARIO,
 ];
 
+/// These have TLS and tokens, and so the lease on tokens, as a real cluster does. So do those that set `secure` because they need it.
+/// Add any that keeps passing with `--tokens true` (journal/decisions/checks-that-can-fail.md).
+const WITH_TOKENS: &[&str] = &["leader-kill", "rolling-restart", "restore"];
+
 type Play = fn(&mut Harness) -> LocalBoxFuture<'_, Result<()>>;
 
 pub struct Scenario {
@@ -151,6 +155,10 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub fn has_tokens(&self) -> bool {
+        WITH_TOKENS.contains(&self.name)
+    }
+
     /// On six nodes and three witnesses in three zones.
     const fn new(name: &'static str, about: &'static str, play: Play) -> Self {
         Self {

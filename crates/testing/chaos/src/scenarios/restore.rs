@@ -124,7 +124,8 @@ async fn found(harness: &mut Harness, hash: &str) -> Result<LocalCluster> {
     let plan = harness.cluster.dir().join("restore-plan.json").display().to_string();
     let found = ["restore", "found", "--plan", &plan, "--approve", hash];
     let old = harness.cluster.spec().clone();
-    let spec = Spec { binary: old.binary, cores_per_node: old.cores_per_node, ..Spec::new(4) };
+    let spec =
+        Spec { binary: old.binary, cores_per_node: old.cores_per_node, secure: old.secure, ..Spec::new(4) };
     let create = |folder: &Path, spec: Spec| {
         // The command fails for want of a plan, but the cluster is described by then.
         ensure!(LocalCluster::create_by(folder, spec.clone(), &found[..2]).is_err());

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 
 use super::Scenario;
 use crate::harness::Harness;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     Scenario::new("rolling-restart", "Stop and start each node in turn, gracefully", |harness| {
@@ -30,7 +31,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.wait(1.0).await;
 
     let tally = harness.stop_load().await?;
-    harness.report.at_most("slowest_ms", tally.window().quantile_ms(1.0), 1000.0);
+    harness.report.at_most(Limit::Aim, "slowest_ms", tally.window().quantile_ms(1.0), 1000.0);
     harness.demand_no_failed_payments(&tally);
     Ok(())
 }

@@ -13,6 +13,7 @@ use tollgate_topology::ClusterFormat;
 use super::Scenario;
 use crate::harness::Harness;
 use crate::record::RecordedReply;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     changes_the_cluster: true,
@@ -48,7 +49,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     start_zone(harness, 0, &later).await?;
     exchange_an_asset(harness).await?;
     let tally = harness.stop_load().await?;
-    harness.report.at_most("slowest_ms", tally.window().quantile_ms(1.0), 1000.0);
+    harness.report.at_most(Limit::Aim, "slowest_ms", tally.window().quantile_ms(1.0), 1000.0);
     harness.demand_no_failed_payments(&tally);
     Ok(())
 }
@@ -90,9 +91,8 @@ async fn assert_zone_refuses(harness: &mut Harness, zone: usize, binary: &Path) 
         process.binary = binary.into();
         process.start()?;
         let (exit, log) = (process.wait_for_exit(STOPS_WITHIN).await, process.log_tail(1));
-        // The second is how a node of deabbc1e says it.
-        let refusals = ["Install the newer build again", "its version is 27, and this build reads only 25"];
-        let has_refused = exit.is_some_and(|it| !it.success()) && refusals.iter().any(|it| log.contains(it));
+        let has_refused =
+            exit.is_some_and(|it| !it.success()) && log.contains("Install the newer build again");
         ensure!(has_refused, "{} has not refused the earlier build: {log}", process.name);
     }
     Ok(())

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::Scenario;
 use crate::harness::Harness;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     changes_the_cluster: true,
@@ -25,10 +26,10 @@ async fn play(harness: &mut Harness) -> Result<()> {
 
     let status = harness.operator.status().await?;
     // A team's leader is busier than its followers by design, so there it compares teams.
-    harness.report.at_most("busiest_over_mean", status.balance, 1.2);
+    harness.report.at_most(Limit::Aim, "busiest_over_mean", status.balance, 1.2);
     harness.report.figure("shards", status.shards.len() as f64);
     let tally = harness.stop_load().await?;
-    harness.report.at_most("p99_ms", tally.window().quantile_ms(0.99), 200.0);
+    harness.report.at_most(Limit::Aim, "p99_ms", tally.window().quantile_ms(0.99), 200.0);
     harness.report.figure("worst_second_p99_ms", tally.worst_p99_ms(1));
     harness.demand_no_failed_payments(&tally);
     ensure!(status.nodes.iter().all(|node| node.replicas > 0), "a new node was given nothing to do");

@@ -12,6 +12,7 @@ use super::Scenario;
 use crate::faults::preload::{PreloadedFault, SLOW_SYNCS};
 use crate::harness::Harness;
 use crate::operator::numbers;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 9,
@@ -44,7 +45,8 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.fault(format_args!("delay the syncs of {} by {SYNC_DELAY_MS} ms", harness.names(&[team.leader])));
     disk.set(team.leader, SYNC_DELAY_MS)?;
     let seconds = time_to_gather(harness, &team).await?;
-    harness.report.at_most("slow_handover_s", seconds, 1.0);
+    harness.report.at_most(Limit::Aim, "slow_handover_s", seconds, 1.0);
+    harness.report.at_most(Limit::PromiseInLongRuns, "slow_handover_s", seconds, 3.0);
     harness.wait(1.0).await;
     disk.set(team.leader, 0)?;
     judge_handover(harness, "slow_slowest_ms").await?;
@@ -53,7 +55,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.fault(format_args!("terminate {}", harness.names(&[team.leader])));
     harness.cluster.node_mut(team.leader).terminate();
     let seconds = time_to_gather(harness, &team).await?;
-    harness.report.at_most("stop_handover_s", seconds, 0.5);
+    harness.report.at_most(Limit::Aim, "stop_handover_s", seconds, 0.5);
     let exit = harness.cluster.node_mut(team.leader).wait_for_exit(STOPS_WITHIN).await;
     ensure!(exit.is_some_and(|exit| exit.success()), "the leader did not stop cleanly: {exit:?}");
     harness.bring_back(&[team.leader])?;
@@ -78,7 +80,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
 async fn judge_handover(harness: &mut Harness, figure: &'static str) -> Result<()> {
     harness.recover().await?;
     let tally = harness.stop_load().await?;
-    harness.report.at_most(figure, tally.window().quantile_ms(1.0), 1000.0);
+    harness.report.at_most(Limit::Aim, figure, tally.window().quantile_ms(1.0), 1000.0);
     harness.demand_no_failed_payments(&tally);
     harness.traffic.start(harness.report.rate, None).await
 }

@@ -31,6 +31,7 @@ use tollgate_payment::{Address, Amount, Draft, Output, Payment, PaymentId, Publi
 use super::Scenario;
 use crate::harness::Harness;
 use crate::record::{RecordEntry, RecordedExchange, RecordedReply, RecordedRequest};
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 3,
@@ -191,7 +192,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let (began, cpu_before) = (Instant::now(), cpu());
         let mut done =
             race(&doors[0], accounts, &payees, callers.max(1), Duration::from_secs(seconds)).await?;
-        harness.report.at_least(per_s, done.len() as f64 / began.elapsed().as_secs_f64(), aim);
+        harness.report.at_least(Limit::Aim, per_s, done.len() as f64 / began.elapsed().as_secs_f64(), aim);
         let behind_us = i128::from(client.present().await?.latest().1)
             - number(&reader.status().await?["complete_until_us"]);
         harness.report.figure(lag, behind_us as f64 / 1e6);

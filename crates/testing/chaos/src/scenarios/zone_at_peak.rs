@@ -10,6 +10,7 @@ use tollgate_bench::{Conduct, Second};
 use super::Scenario;
 use super::team_leaders::any_team;
 use crate::harness::Harness;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = Scenario {
     nodes: 18,
@@ -72,11 +73,11 @@ async fn play(harness: &mut Harness) -> Result<()> {
         ("zone_slowest_s", &zone_away, 2.0),
         ("return_slowest_s", &zone_back, 0.5),
     ] {
-        report.at_most(figure, of(seconds).quantile_ms(1.0) / 1e3, limit_s);
+        report.at_most(Limit::Aim, figure, of(seconds).quantile_ms(1.0) / 1e3, limit_s);
     }
     let is_slow = |second: &Second| second.quantile_ms(0.99) > HELD_P99_MS;
     let last_slow = tally.seconds[zone_away].iter().rposition(is_slow);
-    report.at_most("p99_back_after_s", last_slow.map_or(0, |it| it + 1) as f64, 10.0);
+    report.at_most(Limit::Aim, "p99_back_after_s", last_slow.map_or(0, |it| it + 1) as f64, 10.0);
     // The closing checks of so many payments take a while.
     harness.note(format_args!("{:?}", harness.report.figures.clone()));
     Ok(())

@@ -7,6 +7,7 @@ use crate::harness::Harness;
 use crate::operator::ranges_on;
 use crate::record::RecordedReply;
 use crate::recording_client::{at_once, submit};
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     Scenario::new("zone-loss", "Kill a zone, then restart another node", |harness| Box::pin(play(harness)));
@@ -20,7 +21,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let zone = harness.zone_of(node);
         harness.kill(&zone);
         let seconds = watch_backlog(harness).await;
-        harness.report.at_most("throughput_back_s", seconds, 3.0);
+        harness.report.at_most(Limit::Aim, "throughput_back_s", seconds, 3.0);
         demand_service(harness).await?;
         restart_another(harness).await?;
         let seconds = harness.recover().await?;

@@ -16,6 +16,7 @@ use tollgate_payment::Input;
 
 use super::{clients::HotClients, coins::HotSlot, quantile_ms};
 use crate::harness::Harness;
+use crate::report::Limit;
 
 const QUIET_S: u64 = 3;
 /// The number of neighbours. Each pays once a second.
@@ -91,10 +92,12 @@ impl BackgroundClients {
         let quiet = p99s_ms(&self.seconds[&QUIET]);
         let limits = quiet.map(|quiet| ALWAYS_FINE_MS.max((2.0 * quiet).floor()));
         for (figures, seconds) in &self.seconds {
+            // No client may delay another. The workload goes unmeasured only where a fault delays it, and not a client.
+            let kind = if figures[0].is_some() { Limit::PromiseInLongRuns } else { Limit::Aim };
             for ((figure, p99_ms), limit) in figures.iter().zip(p99s_ms(seconds)).zip(limits) {
                 match figure {
                     Some(figure) if *figures == QUIET => harness.report.figure(figure, p99_ms),
-                    Some(figure) => harness.report.at_most(figure, p99_ms, limit),
+                    Some(figure) => harness.report.at_most(kind, figure, p99_ms, limit),
                     None => {}
                 }
             }

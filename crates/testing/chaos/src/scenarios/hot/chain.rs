@@ -21,6 +21,7 @@ use super::coins::{HotSlot, scattered};
 use super::{HELD, HotPace, Scenario, quantile_ms, scenario, shard_of};
 use crate::harness::Harness;
 use crate::recording_client::{RecordingClient, submit};
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     scenario("sweep-chain", "Spend each payment's output in the next, without waiting", |harness| {
@@ -47,7 +48,12 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let both = try_join(undisturbed, recorded_chain(&clients, heads[2], pace.seconds));
     let (links, ()) = background.during(USUAL, both).await?;
     let per_s = links.len() as f64 / (links[links.len() - 1].1 - links[0].0).as_secs_f64();
-    harness.report.at_least("chain_links_per_s", per_s.round(), HELD * pace.per_s as f64);
+    harness.report.at_least(
+        Limit::PromiseInLongRuns,
+        "chain_links_per_s",
+        per_s.round(),
+        HELD * pace.per_s as f64,
+    );
     harness.report.figure("links_p99_ms", quantile_ms(links.iter().map(|&(due, done)| done - due), 0.99));
 
     let kill = async {

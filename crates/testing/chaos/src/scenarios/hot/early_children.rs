@@ -17,6 +17,7 @@ use super::{HotPace, Scenario, scenario};
 use crate::harness::Harness;
 use crate::record::RecordedReply;
 use crate::recording_client::outputs;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario = scenario(
     "early-children",
@@ -68,7 +69,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let results = results.concat();
     harness.report.figure("early_payments", results.len() as f64);
     let put_off = results.iter().filter(|it| !it.is_accepted()).count();
-    harness.report.at_most("told_to_retry", put_off as f64, 0.0);
+    harness.report.at_most(Limit::Aim, "told_to_retry", put_off as f64, 0.0);
     abandon(harness, &clients, lone_orphans).await?;
     background.report(harness).await.map(drop)
 }
@@ -113,7 +114,7 @@ async fn abandon(harness: &mut Harness, clients: &HotClients, missing: &[Input])
     );
     let wrong_reasons =
         results.iter().filter(|it| it.reply() != RecordedReply::NotNow(RetryReason::ParentUnseen)).count();
-    harness.report.at_most("orphans_not_told_why", wrong_reasons as f64, 0.0);
+    harness.report.at_most(Limit::PromiseInLongRuns, "orphans_not_told_why", wrong_reasons as f64, 0.0);
 
     let results = clients
         .submit_until_final(&Vec::from_iter(
@@ -122,6 +123,6 @@ async fn abandon(harness: &mut Harness, clients: &HotClients, missing: &[Input])
         .await;
     ensure!(results.iter().all(TimedResponse::is_accepted), "an orphan kept its other input");
     let slowest_ms = super::quantile_ms(results.iter().map(TimedResponse::latency), 1.0);
-    harness.report.at_most("orphans_inputs_free_ms", slowest_ms, 1000.0);
+    harness.report.decided_in_ms("orphans_inputs_free_ms", slowest_ms, 1000.0);
     Ok(())
 }

@@ -10,6 +10,7 @@ use tollgate_bench::{Conduct, Extra, Impatience, LoadPart, Observer, Plan, Secon
 
 use super::{HotPace, Scenario, scenario};
 use crate::harness::Harness;
+use crate::report::Limit;
 
 pub const POLLS: Scenario = Scenario {
     adjust: |spec| spec.secure = true,
@@ -92,11 +93,26 @@ async fn compare(harness: &mut Harness, attack: String, workloads: [Workload; 2]
     let [calm, during] = [calm, during].map(|seconds| Second::sum(&others.seconds[seconds]));
     let (report, calm_ms) = (&mut harness.report, calm.quantile_ms(0.99));
     report.figure("calm_p99_ms", calm_ms);
-    report.at_most("others_p99_ms", during.quantile_ms(0.99), (2.0 * calm_ms).ceil());
-    report.at_least("others_goodput", during.accepted as f64 / calm.accepted.max(1) as f64, 0.95);
+    report.at_most(
+        Limit::PromiseInLongRuns,
+        "others_p99_ms",
+        during.quantile_ms(0.99),
+        (2.0 * calm_ms).ceil(),
+    );
+    report.at_least(
+        Limit::PromiseInLongRuns,
+        "others_goodput",
+        during.accepted as f64 / calm.accepted.max(1) as f64,
+        0.95,
+    );
     let own_calm_ms = own_calm.window().quantile_ms(0.99);
     report.figure("own_calm_p99_ms", own_calm_ms);
-    report.at_most("own_p99_ms", own.window().quantile_ms(0.99), (2.0 * own_calm_ms).ceil());
-    report.at_least("own_goodput", own.accepted_per_s() / own_calm.accepted_per_s().max(1.0), 0.95);
+    report.at_most(Limit::Aim, "own_p99_ms", own.window().quantile_ms(0.99), (2.0 * own_calm_ms).ceil());
+    report.at_least(
+        Limit::Aim,
+        "own_goodput",
+        own.accepted_per_s() / own_calm.accepted_per_s().max(1.0),
+        0.95,
+    );
     Ok(own)
 }

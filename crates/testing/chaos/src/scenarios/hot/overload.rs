@@ -20,6 +20,7 @@ use super::{HELD, HotPace, Scenario, scenario, shard_of};
 use crate::check::Promise;
 use crate::harness::Harness;
 use crate::recording_client::submit;
+use crate::report::Limit;
 
 /// The nodes are small, so that the rest of one machine can offer three times their capacity.
 pub const SCENARIO: Scenario = Scenario {
@@ -88,7 +89,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let both =
         join(keep_asking(&clients, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
     let ((), slowest) = background.during(FULL_WINDOW, both).await;
-    harness.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
+    harness.report.at_most(Limit::Aim, "slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
     harness.attack("a client that does not read");
     background.during(SLOW_READER, flood_unread(&clients, &unknown, briefly(capacity))).await;
@@ -107,10 +108,17 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let (during, after) = tally.seconds[surge_began..].split_at(seconds as usize);
     let share = |payments: u64| payments as f64 / (capacity * seconds) as f64;
     let (background, report) = (Second::sum(during), &mut harness.report);
-    report.at_least("offered_to_capacity", share(background.planned + surge.submissions), 3.0 * HELD);
-    report.at_least("accepted_to_capacity", share(background.accepted + surge.tally.window().accepted), 0.9);
-    report.at_most("retry_p99_ms", surge.refusals.quantile_ms(0.99), 100.0);
-    report.at_most("afterwards_p99_ms", after[NORMAL_WITHIN_S].quantile_ms(0.99), normal_ms);
+    report.at_least(
+        Limit::Aim,
+        "offered_to_capacity",
+        share(background.planned + surge.submissions),
+        3.0 * HELD,
+    );
+    let accepted = share(background.accepted + surge.tally.window().accepted);
+    report.at_least(Limit::Aim, "accepted_to_capacity", accepted, 0.9);
+    report.at_least(Limit::PromiseInLongRuns, "accepted_to_capacity", accepted, 0.5);
+    report.at_most(Limit::Aim, "retry_p99_ms", surge.refusals.quantile_ms(0.99), 100.0);
+    report.at_most(Limit::Aim, "afterwards_p99_ms", after[NORMAL_WITHIN_S].quantile_ms(0.99), normal_ms);
     Ok(())
 }
 

@@ -15,6 +15,7 @@ use tollgate_payment::{ClientResponse, PaymentStatus, RetryReason, Verdict};
 
 use super::{Scenario, background::ALWAYS_FINE_MS, scenario};
 use crate::harness::Harness;
+use crate::report::Limit;
 
 /// The nodes are small, so that the rest of one machine can offer twice their capacity.
 pub const SCENARIO: Scenario = Scenario {
@@ -57,13 +58,24 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.traffic.start_as(2 * capacity, None, sdk, Some(watch.clone())).await?;
     harness.wait(harness.seconds.max(1) as f64).await;
     let tally = harness.traffic.stop().await?;
-    harness.report.at_least("accepted_to_capacity", tally.accepted_per_s() / capacity as f64, 0.9);
+    harness.report.at_least(
+        Limit::Aim,
+        "accepted_to_capacity",
+        tally.accepted_per_s() / capacity as f64,
+        0.9,
+    );
+    harness.report.at_least(
+        Limit::PromiseInLongRuns,
+        "accepted_to_capacity",
+        tally.accepted_per_s() / capacity as f64,
+        0.5,
+    );
     harness.report.figure("overload_retries_per_payment", retries_per_payment(&tally));
 
     harness.traffic.start_as(capacity * 4 / 5, None, Conduct::InTurn, Some(watch)).await?;
     stall(harness, "clients that resend everything at once", RESENDING).await?;
     let refused = look_ups.lock().refused_beside_payments();
-    harness.report.at_most("statuses_refused_beside_payments", refused as f64, 0.0);
+    harness.report.at_most(Limit::PromiseInLongRuns, "statuses_refused_beside_payments", refused as f64, 0.0);
 
     // The harness watches the recovery under load.
     harness.traffic.start(capacity / 2, None).await
@@ -93,7 +105,12 @@ async fn stall(
     // One good second could be luck, so three in a row count as normal.
     let normal = after.windows(after.len().min(3)).position(|span| span.iter().all(|&ms| ms <= normal_ms));
     harness.report.worst("quiet_p99_ms", quiet_ms);
-    harness.report.at_most(normal_after, normal.unwrap_or(WATCHED_S as usize) as f64, NORMAL_WITHIN_S);
+    harness.report.at_most(
+        Limit::Aim,
+        normal_after,
+        normal.unwrap_or(WATCHED_S as usize) as f64,
+        NORMAL_WITHIN_S,
+    );
     harness.report.figure(slowest, tally.window().quantile_ms(1.0));
     harness.report.figure(retries, retries_per_payment(&tally));
     Ok(())

@@ -44,7 +44,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.report.figure("rings_p50_ms", quantile_ms(latencies(), 0.5));
     harness.report.figure("rings_p99_ms", quantile_ms(latencies(), 0.99));
     // If a payment had to wait until a shard resolved its rival's claim by timeout, the ring was deadlocked.
-    harness.report.at_most("rings_slowest_ms", quantile_ms(latencies(), 1.0), 2000.0);
+    harness.report.decided_in_ms("rings_slowest_ms", quantile_ms(latencies(), 1.0), 2000.0);
     background.report(harness).await.map(drop)
 }
 

@@ -8,6 +8,7 @@ use tokio::task::JoinSet;
 use tollgate_admin::NodeStats;
 
 use crate::harness::Harness;
+use crate::report::Limit;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const MOST_GROWTH_MIB: f64 = 512.0;
@@ -32,21 +33,24 @@ impl StatsSampler {
         Self { looks, _watcher: JoinSet::from_iter([watch]) }
     }
 
-    /// Returns whether it stayed within bounds.
-    pub fn report_memory(&self, harness: &mut Harness) -> bool {
+    pub fn report_memory(&self, harness: &mut Harness) {
         let growth = |node: &Vec<NodeStats>| {
             node.iter().map(|it| it.rss_bytes).max().map(|most| most - node[0].rss_bytes)
         };
         let most_bytes = self.by_node().iter().filter_map(growth).max().unwrap_or(0);
-        harness.report.at_most("memory_growth_mib", (most_bytes >> 20) as f64, MOST_GROWTH_MIB);
-        (most_bytes >> 20) as f64 <= MOST_GROWTH_MIB
+        harness.report.at_most(
+            Limit::Promise,
+            "memory_growth_mib",
+            (most_bytes >> 20) as f64,
+            MOST_GROWTH_MIB,
+        );
     }
 
     pub fn report_leaders(&self, harness: &mut Harness) {
         let nodes = self.by_node();
         let steps = nodes.iter().flat_map(|node| node.windows(2));
         let lost: u64 = steps.map(|step| step[0].leaders.saturating_sub(step[1].leaders)).sum();
-        harness.report.at_most("leaders_lost", lost as f64, 0.0);
+        harness.report.at_most(Limit::Aim, "leaders_lost", lost as f64, 0.0);
     }
 
     fn by_node(&self) -> Vec<Vec<NodeStats>> {

@@ -18,6 +18,7 @@ use super::{HotPace, Scenario, quantile_ms, scenario};
 use crate::harness::Harness;
 use crate::record::RecordedReply;
 use crate::recording_client::RecordingClient;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     scenario("starvation", "Keep coins from their owners with rivals that can never win", |harness| {
@@ -87,7 +88,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.report.figure("valid_spends_slowest_ms", quantile_ms(spent.clone(), 1.0));
     let wrong_reasons =
         results.iter().filter(|it| it.reply() == RecordedReply::NotNow(RetryReason::NoMajority)).count();
-    harness.report.at_most("told_no_majority", wrong_reasons as f64, 0.0);
+    harness.report.at_most(Limit::PromiseInLongRuns, "told_no_majority", wrong_reasons as f64, 0.0);
     let (tally, _) = background.report(harness).await?;
 
     let starved = waits.len() - spent.len();

@@ -15,6 +15,7 @@ use super::coins::{HotSlot, scattered};
 use super::{Scenario, quantile_ms, scenario, shard_of};
 use crate::harness::Harness;
 use crate::recording_client::RecordingClient;
+use crate::report::Limit;
 
 pub const SCENARIO: Scenario =
     scenario("storm", "Release 20,000 rivals for one coin at once", |harness| Box::pin(play(harness)));
@@ -48,15 +49,15 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let storm = Storm::prepare(harness, &clients, &mut slot, 0).await?;
         harness.attack(format_args!("{} rivals", storm.rivals.len()));
         let timings = background.during(USUAL, storm.send_all(&clients)).await?;
-        harness.report.at_most("release_spread_ms", timings.released_ms, 5.0);
-        harness.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
+        harness.report.at_most(Limit::Aim, "release_spread_ms", timings.released_ms, 5.0);
+        harness.report.decided_in_ms("all_answered_ms", timings.answered_ms, 500.0);
 
         let storm = Storm::prepare(harness, &clients, &mut slot, OWN_INPUTS).await?;
         harness.attack(format_args!("{} rivals with coins of their own", storm.rivals.len()));
         let timings = background.during(WITH_CLAIMS, storm.send_all(&clients)).await?;
-        harness.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
-        harness.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);
-        harness.report.at_most("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
+        harness.report.at_most(Limit::Aim, "claims_release_spread_ms", timings.released_ms, 5.0);
+        harness.report.decided_in_ms("claims_all_answered_ms", timings.answered_ms, 500.0);
+        harness.report.decided_in_ms("claims_spent_again_ms", timings.spent_again_ms, 1000.0);
         if !harness.goes_on() {
             break;
         }
@@ -69,7 +70,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let before = log_requests(harness, storm.hot_range).await?;
         storm.send_all(&clients).await?;
         let added = log_requests(harness, storm.hot_range).await?.saturating_sub(before);
-        harness.report.at_most(figure, added as f64, 99.0);
+        harness.report.at_most(Limit::Aim, figure, added as f64, 99.0);
     }
     Ok(())
 }

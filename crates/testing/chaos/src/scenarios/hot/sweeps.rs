@@ -13,6 +13,7 @@ use super::coins::{HotSlot, WIDE, pay, scattered};
 use super::{HELD, HotPace, Scenario, quantile_ms, scenario};
 use crate::harness::Harness;
 use crate::recording_client::outputs;
+use crate::report::Limit;
 
 pub const RIVALS: Scenario =
     scenario("sweep-rivals", "Try to spend one output, again and again", |harness| Box::pin(rivals(harness)));
@@ -70,7 +71,12 @@ async fn fan_in(harness: &mut Harness) -> Result<()> {
     ensure!(paid.iter().chain(&swept).all(TimedResponse::is_accepted), "an honest payment was refused");
     report(harness, ["receipts_per_s", "receipts_p99_ms"], &paid);
     let gathered_per_s = paid.len() as f64 / seconds_for(&[&paid[..], &swept].concat());
-    harness.report.at_least("gathered_per_s", gathered_per_s.round(), HELD * pace.per_s as f64);
+    harness.report.at_least(
+        Limit::PromiseInLongRuns,
+        "gathered_per_s",
+        gathered_per_s.round(),
+        HELD * pace.per_s as f64,
+    );
     harness.report.figure("sweeps_p99_ms", quantile_ms(swept.iter().map(TimedResponse::latency), 0.99));
     background.report(harness).await.map(drop)
 }
@@ -120,7 +126,7 @@ fn take_each(clients: &HotClients, coins: impl IntoIterator<Item = Input>) -> Ve
 
 fn report(harness: &mut Harness, [rate, p99]: [&'static str; 2], results: &[TimedResponse]) {
     let per_s = results.len() as f64 / seconds_for(results);
-    harness.report.at_least(rate, per_s.round(), HELD * harness.hot_rate as f64);
+    harness.report.at_least(Limit::PromiseInLongRuns, rate, per_s.round(), HELD * harness.hot_rate as f64);
     harness.report.figure(p99, quantile_ms(results.iter().map(TimedResponse::latency), 0.99));
 }
 
