@@ -19,6 +19,8 @@ jobs:
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
+        # The test of upgrades builds the last release.
+        with: { fetch-depth: 0 }
       - uses: actions/setup-go@v5
         with: { go-version-file: sdk/go/go.mod, cache: false }
       - uses: actions/setup-node@v4
