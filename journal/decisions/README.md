@@ -259,6 +259,7 @@
 - [The outside check of the fixes since 1.0.0](checking-the-fixes-after-the-release.md)
 - [Checking the upgrade from deabbc1e, and the earlier bugs](checking-the-release.md)
 - [Checking witnesses and the restore from outside](checking-witnesses.md)
+- [Checks that can fail, and a second reading of changed tests](checks-that-can-fail.md)
 - [Where CI's time goes](ci-time.md)
 - [Fuzzing](fuzzing.md)
 - [Workloads for the hard cases](hard-workloads.md)

@@ -537,6 +537,7 @@
 - [Bugs that the fault tests found](before-f27bd9e.md)
 - [A load machine called `not_found` wrong for mints that nobody had imported yet](bench-asks-about-mints-not-yet-imported.md)
 - [The simulator took a new shard for one that had lost an entry](checker-blames-a-new-shard.md)
+- [The scenarios' checker blamed a parent whose answer a destroyed cluster still owed](checker-blames-an-unanswered-parent.md)
 - [The simulator found a new shard's lost entry in its source's log](checker-finds-an-entry-in-the-source.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
 - [The simulator blamed a claim when both holders had lost an entry](checker-misses-a-loss-in-turn.md)

@@ -2,7 +2,7 @@
 
 Subject: Claims and rivals
 
-- **Outcome:** Fixed in format 27, by [annexes](../decisions/annexes.md). The rest of this entry is from before that.
+- **Outcome:** Fixed in format 27, by [annexes](../decisions/annexes.md). [Other seeds of its test still fail](../open-bugs/claim-behind-a-snapshot.md). The rest of this entry is from before that.
 - **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator.
 - **Cost:** While several shards catch up over one full link, all but one have half their share of it.
 - **The bug:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s. So can copying a long log.

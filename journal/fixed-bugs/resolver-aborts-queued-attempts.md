@@ -30,4 +30,4 @@ On nodes both times are 3 s. There an attempt ends itself at that deadline, and 
 | Waiting longer only while the queue is 500 ms old | 11 of 60 |
 | **For 5 s after a long write** | **0 of 400** |
 
-The simulator still draws these settings together, and its resolver still races live validators on a quick log. The test looked for the first failure among 400 seeds. It now demands that 40 have none of any kind.
+The simulator still draws these settings together, and its resolver still races live validators on a quick log. The test looked for the first failure among 400 seeds. It now demands that 40 have none of any kind, and [the other 360 are back](../decisions/checks-that-can-fail.md#the-second-reading).

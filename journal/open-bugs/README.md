@@ -6,18 +6,21 @@
 - [A bit that flips in a validator's memory can get a valid payment a final rejection](bit-flip-in-a-claim.md)
 - [While a needed replica catches up over a narrow link, nodes can refuse every token](catching-up-ends-the-lease.md)
 - [A node that catches up while it is needed can pass its memory limit](catching-up-passes-the-memory-limit.md)
+- [In the simulator, a claim can still last over a minute while its majority waits for a snapshot](claim-behind-a-snapshot.md)
 - [A claim stays for as long as its shard's nodes cannot reach any node of the payment's home](claim-between-cut-teams.md)
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [After a power cut, every leader lists every stream](cold-start-lists-every-stream.md)
 - [Wide payments that are rejected can take 450 MB of a leader's memory](contested-coins-fill-a-leader.md)
+- [In the simulator, slow leaders sometimes do less than they could](credit-holds-back-slow-leaders.md)
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
 - [A voter that reaches no witness keeps a restarted partner from electing a leader](cut-off-voter-binds-a-partner.md)
 - [A feed follower whose token has ended never logs `follower_behind`](dead-follower-raises-no-alarm.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [In Go, TypeScript and Java, calls for a dead shard stall the client's other calls](dead-shard-stalls-a-client.md)
 - [The 10 s hold only for zones within 50 ms of each other](distant-zones-miss-the-limit.md)
+- [In the simulator, doomed rivals can keep a coin for 10 s while claims queue](doomed-rivals-amid-long-queues.md)
 - [The wallet cannot make a refund that needs 2,048 coins](dust-cannot-be-refunded.md)
 - [Payments that a receiver rejects delay the webhooks that it wants](dust-starves-a-webhook.md)
 - [In Go, TypeScript and Java, a frozen payer's transfers stall other payers'](frozen-payer-stalls-other-transfers.md)

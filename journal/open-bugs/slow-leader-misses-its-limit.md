@@ -1,7 +1,7 @@
 # In the simulator, payments take up to tens of milliseconds too long while a slow leader hands over
 
 - **Outcome:** Not reached.
-- **Test:** [Its script](../../tests/open-bugs/slow-leader-misses-its-limit.py), which is expected to fail.
+- **Test:** [Its script](../../tests/open-bugs/slow-leader-misses-its-limit.py), which is expected to fail, as is `a_slow_leaders_handover_costs_only_its_messages_and_syncs` on 200 seeds.
 - **Still open:** In the simulator, payments take up to tens of milliseconds too long while a slow leader hands over. That shows in about a fifth of the seeds of `slow-leader`.
 
 It showed in our own runs.

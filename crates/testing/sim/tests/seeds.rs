@@ -1,6 +1,7 @@
 //! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
-use tollgate_sim::{Scenario, run_all};
+use tollgate_known_bug::known_bug;
+use tollgate_sim::{Attack, Scenario, SimReport, run_all};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
@@ -107,6 +108,19 @@ const MUST_BE_REACHED: &[&str] = &[
     "write a snapshot's page",
 ];
 
+/// Runs a kind of storm that has few seeds. An excused run is not checked for progress, so few may be.
+/// The bounds are the plain storm's, with room for chance in so small a sample.
+#[track_caller]
+fn storms(scenario: Scenario, seeds: u64) -> SimReport {
+    let report = run_all(0..seeds, 1, |seed| scenario.run(seed));
+    assert_eq!(report.failures, []);
+    let excused = report.lost_majorities as u64;
+    assert!(excused <= seeds / 6 + 4, "{excused} of {seeds} runs were excused from making progress");
+    let others = excused - report.lost_by_design as u64;
+    assert!(others <= seeds / 100 + 2, "{others} runs were excused though only a minority forgets");
+    report
+}
+
 #[test]
 fn the_promises_hold_and_the_rare_branches_are_reached() {
     let report = run_all(0..300, 1, |seed| Scenario::Storm.run(seed));
@@ -122,21 +136,17 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
 
 #[test]
 fn the_promises_hold_before_the_format_is_raised() {
-    assert_eq!(
-        run_all(0..50, 1, |seed| Scenario::StormInFormat(tollgate_topology::FORMAT - 1).run(seed)).failures,
-        []
-    );
+    storms(Scenario::StormInFormat(tollgate_topology::FORMAT - 1), 50);
 }
 
 #[test]
 fn twins_get_right_answers() {
-    assert_eq!(run_all(0..15, 1, |seed| Scenario::Twins.run(seed)).failures, []);
+    storms(Scenario::Twins, 15);
 }
 
 #[test]
 fn the_promises_hold_with_team_leaders() {
-    let report = run_all(0..60, 1, |seed| Scenario::Teams.run(seed));
-    assert_eq!(report.failures, []);
+    let report = storms(Scenario::Teams, 60);
     let branches = ["archive: a deputy made an upload", "archive: a leader took an upload back"];
     assert!(branches.into_iter().all(|it| report.reached.contains_key(it)));
     assert!(report.reached.contains_key("team: a shard followed its anchor"));
@@ -145,16 +155,14 @@ fn the_promises_hold_with_team_leaders() {
 
 #[test]
 fn each_asset_keeps_its_supply() {
-    let report = run_all(0..80, 1, |seed| Scenario::Assets.run(seed));
-    assert_eq!(report.failures, []);
+    let report = storms(Scenario::Assets, 80);
     assert!(report.reached["assets: one was registered"] >= 80, "most runs must have several assets");
     assert!(report.reached.contains_key("assets: an unregistered one was refused"));
 }
 
 #[test]
 fn no_shard_takes_what_an_order_forbids() {
-    let report = run_all(0..60, 1, |seed| Scenario::Freezes.run(seed));
-    assert_eq!(report.failures, []);
+    let report = storms(Scenario::Freezes, 60);
     for step in ["every shard took a step", "a payment was refused", "a seizure was accepted"] {
         assert!(report.reached.contains_key(&*format!("freezes: {step}")), "{step}");
     }
@@ -162,7 +170,7 @@ fn no_shard_takes_what_an_order_forbids() {
 
 #[test]
 fn hostile_clients_get_right_answers() {
-    assert_eq!(run_all(0..60, 1, |seed| Scenario::Hostile.run(seed)).failures, []);
+    assert_eq!(storms(Scenario::Hostile, 60).lost_majorities, 0, "these storms lose no data");
 }
 
 #[test]
@@ -170,6 +178,20 @@ fn every_attack_is_withstood() {
     for (name, attack) in Scenario::attacks() {
         assert_eq!(run_all(0..8, 1, |seed| attack.run(seed)).failures, [], "{}", name.get_name());
     }
+}
+
+#[test]
+fn rings_of_rivals_are_decided_on_many_seeds() {
+    assert_eq!(run_all(0..200, 1, |seed| Scenario::Attack(Attack::Rings).run(seed)).failures, []);
+}
+
+/// The first eight seeds pass, and about one in five of the others does not.
+#[test]
+fn a_slow_leaders_handover_costs_only_its_messages_and_syncs() {
+    let failures = run_all(0..200, 200, |seed| Scenario::Attack(Attack::SlowLeader).run(seed)).failures;
+    let symptom = "though its messages and syncs need only";
+    assert!(failures.iter().all(|it| it.what.contains(symptom)), "this is more than a delay: {failures:?}");
+    known_bug("slow-leader-misses-its-limit", symptom, || assert_eq!(failures, []));
 }
 
 #[test]
@@ -189,5 +211,10 @@ fn nodes_join_a_small_cluster_with_slow_disks() {
 
 #[test]
 fn clients_are_answered_though_claims_queue_for_longer_than_the_resolver_waits() {
-    assert_eq!(run_all(0..40, 4, |seed| Scenario::StormLike(70036199).run(seed)).failures, []);
+    let mut failures = run_all(0..400, 4, |seed| Scenario::StormLike(70036199).run(seed)).failures;
+    // The first forty may have no failure. The others may have only that of journal/open-bugs/doomed-rivals-amid-long-queues.md.
+    let late =
+        failures.extract_if(.., |it| it.seed >= 40 && it.what.starts_with("doomed rivals kept")).count();
+    assert_eq!(failures, []);
+    assert!(late < 4, "doomed rivals kept a coin from its owner in {late} runs");
 }

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use tollgate_payment::{ClientRequest, Draft, Input};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
-use super::{TURN, now, run, run_with};
+use super::{TURN, each_seed, now, run, run_with};
 use crate::attacks::resolver::{merge, mint, output, unseen_beside};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
@@ -16,17 +16,19 @@ use crate::network::NetworkConditions;
 /// Each ticket makes every later Claim and Release of that coin dearer, on every replica.
 #[test]
 fn copies_of_one_payment_do_not_pile_up_on_its_claim() {
-    const COPIES: usize = 2000;
-    let writes = run(0, |script| {
-        let (near, far) = (mint(script, true), mint(script, false));
-        let payment = merge(vec![unseen_beside(far.spend(0)), near.spend(0)]);
-        let [node, ..] = script.outsiders::<3>();
-        (0..COPIES).for_each(|_| script.ask(node, ClientRequest::Submit(payment.clone())));
-        script.wait(Duration::from_secs(1));
-        let replicas = script.world.replicas().filter(|(_, it)| it.status.group == SHARD);
-        replicas.map(|(_, it)| it.shard.writes).sum::<u64>()
+    each_seed(64, |seed| {
+        const COPIES: usize = 2000;
+        let writes = run(seed, |script| {
+            let (near, far) = (mint(script, true), mint(script, false));
+            let payment = merge(vec![unseen_beside(far.spend(0)), near.spend(0)]);
+            let [node, ..] = script.outsiders::<3>();
+            (0..COPIES).for_each(|_| script.ask(node, ClientRequest::Submit(payment.clone())));
+            script.wait(Duration::from_secs(1));
+            let replicas = script.world.replicas().filter(|(_, it)| it.status.group == SHARD);
+            replicas.map(|(_, it)| it.shard.writes).sum::<u64>()
+        });
+        assert!(writes < 100, "{COPIES} copies put {writes} tickets on one claim");
     });
-    assert!(writes < 100, "{COPIES} copies put {writes} tickets on one claim");
 }
 
 /// Nothing fails. Each rival names an output of a parent that is refused when it is applied, since it spends an output

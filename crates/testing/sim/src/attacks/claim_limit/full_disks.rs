@@ -6,7 +6,7 @@ use tollgate_directory::MemoryUsage;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId, OwnSlowness};
 
-use super::{TURN, run, run_with};
+use super::{TURN, run, run_each, run_with};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::server::SimInput;
@@ -78,7 +78,7 @@ fn a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full() {
 /// The follower hears nothing, so it goes on naming only the source.
 #[test]
 fn a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split() {
-    run(0, |script| {
+    run_each(64, |script| {
         let [leader, other, full] = script.members();
         script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
         [leader, other].into_iter().for_each(|node| script.cut_one_way(node, full));

@@ -6,7 +6,7 @@ use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{ChangeKind, NodeId};
 
-use super::{BusyDisks, TURN, claims, expect_claims_to_end, now, run};
+use super::{BusyDisks, TURN, claims, expect_claims_to_end, now, run, run_each};
 use crate::attacks::resolver::{merge, mint};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::server::SimInput;
@@ -94,7 +94,7 @@ fn a_leader_whose_disk_hangs_as_it_is_elected_gives_way() {
 /// A voter that restarts asks the learner what it may have forgotten, and the answer would wait for a sync.
 #[test]
 fn a_learner_whose_disk_hangs_does_not_keep_voters_from_rejoining() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, followers @ ..], [learner, ..]) = (script.members::<3>(), script.outsiders::<3>());
         script.stall_log(learner, FOR_GOOD);
         let step = ChangeKind::Move { from: Some(followers[0]), to: learner };

@@ -19,8 +19,10 @@ mod statuses;
 mod uneven_machines;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{iter::repeat_with, time::Duration};
 
+use rayon::prelude::*;
 use tollgate_lane::Phase;
 use tollgate_payment::{ClientRequest, CoinId, Draft, Input, PaymentId};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
@@ -39,6 +41,18 @@ const TURN: Duration = Duration::from_millis(10);
 /// Six nodes with the tuning that ships, and clients that never ask again.
 fn run<T>(seed: u64, play: impl FnOnce(&mut AttackScript) -> T) -> T {
     run_with(seed, |_| {}, play)
+}
+
+/// Plays the first `seeds` seeds, or as many as the variable `SEEDS` says, and names all that fail.
+fn each_seed(seeds: u64, play: impl Fn(u64) + Sync) {
+    let seeds = std::env::var("SEEDS").map_or(seeds, |it| it.parse().expect("SEEDS is a number"));
+    let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| play(seed))).is_err();
+    let failed: Vec<_> = (0..seeds).into_par_iter().filter(fails).collect();
+    assert!(failed.is_empty(), "of {seeds} seeds, these have failed: {failed:?}");
+}
+
+fn run_each(seeds: u64, play: impl Fn(&mut AttackScript) + Sync) {
+    each_seed(seeds, |seed| run(seed, &play));
 }
 
 fn run_with<T>(seed: u64, tune: impl FnOnce(&mut Mix), play: impl FnOnce(&mut AttackScript) -> T) -> T {

@@ -16,7 +16,7 @@ use tollgate_topology::timeouts::CLAIM_LIMIT;
 use super::super::resolver::{merge, output};
 use super::super::script::AttackScript;
 use super::super::team_leaders::use_teams;
-use super::{ClaimAges, claims, now, run_with};
+use super::{ClaimAges, claims, each_seed, now, run_with};
 use crate::mix::Mix;
 use crate::network::NetworkConditions;
 
@@ -157,9 +157,19 @@ fn servers(script: &AttackScript, leaders: bool) -> Vec<usize> {
     (0..script.world.servers.len()).filter(is_meant).collect()
 }
 
+/// A seed takes seconds, so only the first is played.
+fn run(hop_ms: u64, payments: usize, play: impl Fn(&mut AttackScript, &mut Load) + Sync) {
+    each_seed(1, |seed| run_with_majorities(seed, hop_ms, payments, &play));
+}
+
 /// No shard is without a majority for long, so nobody may be told that one is.
-fn run(hop_ms: u64, payments: usize, play: impl FnOnce(&mut AttackScript, &mut Load)) {
-    run_seed(0, hop_ms, payments, |script, load| {
+fn run_with_majorities(
+    seed: u64,
+    hop_ms: u64,
+    payments: usize,
+    play: impl FnOnce(&mut AttackScript, &mut Load),
+) {
+    run_seed(seed, hop_ms, payments, |script, load| {
         play(script, load);
         assert_eq!(script.world.clients.told_no_majority, 0);
     });
@@ -259,8 +269,12 @@ fn a_team_at_a_quarter_of_the_speed_does_not_hold_up_the_others_payments() {
 /// Such a leader is always busy, and its writes are late with no queue. It can do its share only if its turns may grow long.
 #[test]
 fn leaders_whose_turns_have_a_high_fixed_cost_are_given_all_their_work() {
+    each_seed(1, play_costly_turns);
+}
+
+fn play_costly_turns(seed: u64) {
     for (leaders, overhead_ms) in [(1, 15), (3, 8)] {
-        run(1, 4 * CAPACITY, |script, load| {
+        run_with_majorities(seed, 1, 4 * CAPACITY, |script, load| {
             load.offer(script, 60, 1);
             for server in servers(script, true).into_iter().take(leaders) {
                 let process = script.world.servers[server].process.as_mut().expect("it runs");
@@ -271,6 +285,14 @@ fn leaders_whose_turns_have_a_high_fixed_cost_are_given_all_their_work() {
             assert!(load.goodput(seconds) >= 65 && load.seconds.iter().all(|it| it.refused == 0));
         });
     }
+}
+
+/// It stops at the first seed that fails.
+#[test]
+fn credit_gives_leaders_with_costly_turns_their_work_on_every_seed() {
+    known_bug("credit-holds-back-slow-leaders", "load.goodput(seconds) >= 65", || {
+        (0..64).for_each(play_costly_turns)
+    });
 }
 
 /// The checkers judge every answer, and `offer` the claims' ages. The machines are so many times slower than usual.

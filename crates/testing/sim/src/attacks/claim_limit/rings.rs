@@ -9,7 +9,7 @@ use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
 use super::slow_machines::eight_shards;
-use super::{BusyDisks, TURN, coins, leader, now, run, slow_down_witnesses};
+use super::{BusyDisks, TURN, coins, each_seed, leader, now, run, run_each, slow_down_witnesses};
 use crate::attacks::resolver::merge;
 use crate::attacks::script::{AttackScript, SHARD};
 
@@ -65,23 +65,27 @@ fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) ->
 
 #[test]
 fn slow_witnesses_are_not_taken_for_a_queue() {
-    let [lone, _] = run(0, |script| play(script, 400, None));
-    let longest = lone.into_iter().max();
-    assert!(longest <= Some(CLAIM_LIMIT), "a payment without a rival took {longest:?}");
+    each_seed(8, |seed| {
+        let [lone, _] = run(seed, |script| play(script, 400, None));
+        let longest = lone.into_iter().max();
+        assert!(longest <= Some(CLAIM_LIMIT), "a payment without a rival took {longest:?}");
+    });
 }
 
 /// A write takes about a second. Rivals that collide in the logs need five.
 #[test]
 fn most_rings_on_slow_disks_need_only_two_writes() {
-    let [_, mut rings] = run(0, |script| play(script, 250, None));
-    rings.sort_unstable();
-    assert!(rings[rings.len() * 2 / 3] < Duration::from_secs(3), "{rings:?}");
+    each_seed(8, |seed| {
+        let [_, mut rings] = run(seed, |script| play(script, 250, None));
+        rings.sort_unstable();
+        assert!(rings[rings.len() * 2 / 3] < Duration::from_secs(3), "{rings:?}");
+    });
 }
 
 /// With a dry run for each link, it would take 20 s.
 #[test]
 fn a_chain_beside_slow_witnesses_advances_by_many_links_in_each_write() {
-    run(0, |script| {
+    run_each(64, |script| {
         eight_shards(script);
         let (mut coins, node) = (coins(script, 40), script.world.nodes()[0]);
         slow_down_witnesses(script, 1000);

@@ -9,7 +9,7 @@ use tollgate_payment::{ClientRequest, Draft};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{GroupId, NodeId};
 
-use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run, slow_down_witnesses};
+use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run, run_each, slow_down_witnesses};
 use crate::attacks::resolver::{merge, output};
 use crate::attacks::script::{AttackScript, MOMENT, SHARD};
 
@@ -193,7 +193,7 @@ fn claims_end_when_a_node_dies_among_starved_ones() {
 #[test]
 fn patience_with_a_slow_follower_does_not_keep_a_deaf_leader_in_office() {
     for hears_the_other in [false, true] {
-        run(0, |script| {
+        run_each(64, |script| {
             let [leader, slow, other] = script.members();
             let server = script.server(slow);
             script.world.servers[server].process.as_mut().expect("it runs").backlog.get_or_insert_default();

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use tollgate_known_bug::known_bug;
 use tollgate_topology::NodeId;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
-use super::{TURN, abandon_a_claim, claims, now, run_with};
+use super::{TURN, abandon_a_claim, claims, each_seed, now, run_with};
 use crate::attacks::resolver::mint_coins;
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
@@ -75,7 +76,7 @@ fn an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone() {
             "a snapshot was written below the reserve"
         );
     };
-    run_with(0, tune, play);
+    each_seed(64, |seed| run_with(seed, tune, play));
 }
 
 #[test]
@@ -121,7 +122,7 @@ fn an_urgent_snapshot_that_outruns_its_lanes_share_of_the_room_goes_on_with_the_
 
 /// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
 /// when the majority needs a copy of them.
-fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
+fn claim_behind_a_snapshot(seed: u64, piece_bytes: usize) -> Duration {
     let play = |script: &mut AttackScript| {
         let ([_, up_to_date, _], [validator, ..]) = (script.members(), script.outsiders::<3>());
         let (leader, _) = leave_a_follower_behind(script, 1000);
@@ -140,17 +141,34 @@ fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
         script.expect_within(left, "the copy", |script| script.has_reached("snapshot: replaced a state"));
         took
     };
-    run_with(0, |mix| checkpoint_often(mix, piece_bytes), play)
+    run_with(seed, |mix| checkpoint_often(mix, piece_bytes), play)
 }
 
 /// Each piece takes 750 ms, as one of the usual size does on a link of 350 kB/s.
+fn expect_late_pieces_to_arrive(seed: u64) {
+    claim_behind_a_snapshot(seed, LINK_BYTES_PER_S as usize * 3 / 4);
+}
+
+fn expect_the_claim_to_end_in_time(seed: u64) {
+    let took = claim_behind_a_snapshot(seed, 2_000);
+    assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
+}
+
 #[test]
 fn a_snapshot_arrives_over_a_link_on_which_each_piece_is_late() {
-    claim_behind_a_snapshot(LINK_BYTES_PER_S as usize * 3 / 4);
+    each_seed(1, expect_late_pieces_to_arrive);
 }
 
 #[test]
 fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot() {
-    let took = claim_behind_a_snapshot(2_000);
-    assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
+    each_seed(1, expect_the_claim_to_end_in_time);
+}
+
+/// Each stops at the first seed that fails.
+#[test]
+fn a_claim_behind_a_snapshot_ends_on_every_seed() {
+    known_bug("claim-behind-a-snapshot", "the claim's end took longer than 60s", || {
+        (0..400).for_each(expect_late_pieces_to_arrive)
+    });
+    known_bug("claim-behind-a-snapshot", " claim", || (0..200).for_each(expect_the_claim_to_end_in_time));
 }

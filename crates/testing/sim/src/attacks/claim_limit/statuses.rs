@@ -6,7 +6,7 @@ use tollgate_ledger::UploadOutcome;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
 
-use super::{BusyDisks, TURN, abandon_a_claim, run};
+use super::{BusyDisks, TURN, abandon_a_claim, each_seed, run, run_each};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::network::{Cut, NarrowLinks};
 use crate::server::SimInput;
@@ -39,7 +39,7 @@ fn an_acked_payment_is_reported_while_its_home_elects_a_leader() {
 /// A burst of queries takes longer than a request's deadline to cross the links, though the home answers all the while.
 #[test]
 fn an_acked_payment_is_reported_late_and_not_refused_as_overloaded() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, ..], [asked, ..]) = (script.members::<3>(), script.outsiders::<3>());
         let payment = script.pay(leader);
         script.world.narrow_links = Some(NarrowLinks::new(40_000));
@@ -59,7 +59,7 @@ fn an_acked_payment_is_reported_late_and_not_refused_as_overloaded() {
 /// A stream is not read while 16,384 of its look-ups are unanswered, so its payments on other shards would wait too.
 #[test]
 fn queries_that_a_surviving_follower_cannot_answer_do_not_pile_up() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, other, _], [asked, ..]) = (script.members(), script.outsiders::<3>());
         let mut unknown = script.pay(leader);
         unknown.0[31] ^= 1;
@@ -76,7 +76,7 @@ fn queries_that_a_surviving_follower_cannot_answer_do_not_pile_up() {
 /// The same when no member is left to say that it cannot tell.
 #[test]
 fn queries_for_a_dead_shard_do_not_pile_up() {
-    run(0, |script| {
+    run_each(64, |script| {
         let (members, [asked, ..]) = (script.members::<3>(), script.outsiders::<3>());
         let payment = script.pay(members[0]);
         members.into_iter().for_each(|node| script.world.crash(script.server(node)));
@@ -125,19 +125,26 @@ fn is_refused_among_futile_queries(script: &mut AttackScript, per_turn: usize) -
 
 #[test]
 fn a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer() {
-    assert!(!run(0, |script| is_refused_among_futile_queries(script, 0)), "an acked payment was refused");
+    each_seed(64, |seed| {
+        assert!(
+            !run(seed, |script| is_refused_among_futile_queries(script, 0)),
+            "an acked payment was refused"
+        );
+    });
 }
 
 #[test]
 fn a_follower_answers_among_many_queries_that_it_cannot_answer() {
-    let is_refused = run(0, |script| is_refused_among_futile_queries(script, 20));
-    assert!(!is_refused, "an acked payment was refused");
+    each_seed(64, |seed| {
+        let is_refused = run(seed, |script| is_refused_among_futile_queries(script, 20));
+        assert!(!is_refused, "an acked payment was refused");
+    });
 }
 
 /// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
 #[test]
 fn a_follower_that_is_behind_says_nothing_of_a_payment() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
         script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
         let payment = script.pay(leader);
@@ -152,7 +159,7 @@ fn a_follower_that_is_behind_says_nothing_of_a_payment() {
 /// The leader of such a shard refuses everything, since what it has accepted may spend coins a second time.
 #[test]
 fn a_follower_that_contradicts_the_archive_says_nothing_of_a_payment() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, other, survivor], [asked, ..]) = (script.members(), script.outsiders::<3>());
         let payment = script.pay(leader);
         let find_the_archive_ahead = |script: &mut AttackScript| {
@@ -174,7 +181,7 @@ fn a_follower_that_contradicts_the_archive_says_nothing_of_a_payment() {
 
 #[test]
 fn a_shard_without_a_leader_reports_the_age_of_its_claims() {
-    run(0, |script| {
+    run_each(64, |script| {
         let ([leader, other, survivor], [validator, ..]) = (script.members(), script.outsiders::<3>());
         abandon_a_claim(script, validator);
         script.wait(Duration::from_millis(500));
