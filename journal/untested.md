@@ -41,3 +41,12 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | A webhook's repeat of an earlier payment just after its token's revocation goes unseen. | End the race that repeats a new webhook's first payment. |
 | Ten forgeries raise a client's charge 1.6 times, where the test used to demand over three. That follows from charging the true cost. | Nothing, unless a forger should pay a penalty too. |
 | No test shows that one dead connection has all others to that address closed. | Count the dials in `mesh/tests/mesh/calls.rs`. |
+
+## Found by reading, or seen without a script, since 1.2.0
+
+- On starved machines, a node refused a token that `credential issue` had just returned, as unknown. 1.2.0 does so too. Not traced.
+- Replicas compare their frozen owners only by a hash of the orders, so a wrong set would pass as "replicas agree".
+- Nodes compare revocations by a count and a plain sum of client IDs.
+- A restore keeps every thaw, but `--until` may drop the seizure before it.
+- A folder whose note in `exports/scrubs` is deleted counts as read back when its worker starts.
+- `move-archive` does not check that the copy has `notes/`, `lockers/`, `losses/`, `tails/` or `went-back`. A salvage that ends during a long `found` is left out with no refusal.

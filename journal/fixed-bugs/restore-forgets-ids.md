@@ -31,3 +31,10 @@ An epoch's streams begin at time 0, and the exporter ends its steps at multiples
 - **A flag for the mending restore.** An operator who has not run the audit would not give it.
 
 A wrong guess: the first version of the recorded audit read the streams for sealed IDs even when no file was there to compare. The test that it reads no earlier payment caught that.
+
+## What a second tester found in the fix
+
+An independent tester (a model) followed the changelog's remedy, and found two faults.
+
+- **The mending restore kept a second acceptance.** If a client sent a forgotten mint again before the stop, the plan carried it. The new nodes then never started, or spent coins could be spent again. A plan that finds forgotten IDs now seeks each of that opening's IDs among the later payments, and refuses with the `--until` that drops the first repeat. Test: `a_restore_keeps_no_second_acceptance_of_a_forgotten_mint`.
+- **One lost old segment barred every restore,** since the new count read it. A first restore cannot have forgotten, so it is no longer counted again. For later ones, `accept-loss` lets the plan go on unchecked, and the next plan tries again.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::ArchivedCounts;
-use tollgate_topology::{ClientId, ClusterFormat, GroupId, NodeId, RangeMap, Route};
+use tollgate_topology::{ClientId, ClusterFormat, Formats, GroupId, NodeId, RangeMap, Route};
 
 use crate::{
     Credential, Freezes, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses,
@@ -151,6 +151,18 @@ impl View {
     /// Whether an operator has forbidden the format to be raised.
     pub fn holds_format(&self) -> bool {
         self.valid_credentials().any(|credential| credential.name == Credential::FORMAT_HOLD)
+    }
+
+    /// Says why a build with these formats may not run in the cluster. Opening an old format raises it, which a hold forbids.
+    pub fn check_format(&self, build: Formats) -> Result<(), String> {
+        if self.holds_format() && self.format != self.format.as_opened() {
+            return Err(format!(
+                "the cluster is still in format {} and is held there, and this build has only {build}. Put the previous build \
+                 back, and run `tollgate upgrade --release` and `tollgate upgrade` first",
+                self.format.in_use
+            ));
+        }
+        self.format.check(build)
     }
 
     /// The rotations and orders that have finished.

@@ -72,7 +72,7 @@ impl DataDir {
 
     fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
-        let fit = join_info.view.format.check(Build::of_process().formats);
+        let fit = join_info.view.check_format(Build::of_process().formats);
         fit.map_err(|message| Failure { kind: FailureKind::Version, message })?;
         match decode::<Place>(self.pair(PLACE).load(VERSION))? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),

@@ -150,7 +150,7 @@ impl ViewFollower {
         if view.node(self.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
             process::die(REMOVED);
         }
-        view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
+        view.check_format(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
         self.mesh.set_teams(Teams::new(view.shards.routes(), mesh_members(view).map(|it| it.id)));
         let zone = view.node(self.id).map(|it| &it.profile.zone);

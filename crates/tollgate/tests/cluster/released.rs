@@ -345,7 +345,8 @@ async fn open_in_place(format: u16) {
     check_after_crash(&mut old, "1657", 5).await;
     for node in old.local.nodes() {
         let view = node.data_dir().join("view");
-        assert!(format >= 27 || deabbc1e_refuses(&view), "{} would be set aside", node.name);
+        // The stored cluster of format 27 was made before headers named the format.
+        assert!(format == 27 || deabbc1e_refuses(&view), "{} would be set aside", node.name);
         let version = small_file::version_of(&view).unwrap().unwrap();
         assert_eq!(version <= 27, format < FORMAT, "whether {} can go back to the last release", node.name);
     }

@@ -1,6 +1,6 @@
 //! Work for a restore or an audit, divided into shares. Any process may do a share, any number of times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -71,6 +71,8 @@ pub(crate) enum Task {
     Seek { sought: Run, shares: Vec<IdRange>, window: IdWindow, time: u64 },
     /// Counts the IDs of the window up to `time`, from the streams alone.
     CountIds { shares: Vec<IdRange>, window: IdWindow, time: u64 },
+    /// Finds the first payment up to `cut` whose ID was in the window by `time` already.
+    FindRepeats { shares: Vec<IdRange>, window: IdWindow, time: u64, cut: u64 },
     /// Compares the sealed files with the streams.
     CompareSeals { shares: Vec<IdRange>, expired: Expired },
 }
@@ -84,6 +86,8 @@ pub(crate) struct Share {
     /// The payments among which the `counts` have sought their IDs.
     pub candidates: u64,
     pub ids: u64,
+    /// With its timestamp.
+    pub first_repeat: Option<(u64, PaymentId)>,
     pub first_wrong_seal: Option<u32>,
 }
 
@@ -111,9 +115,10 @@ impl Chore {
         match &self.task {
             Task::Spends { shares, .. } | Task::Verify { shares, .. } => *shares,
             Task::Count { shares, .. } => shares.len(),
-            Task::Seek { shares, .. } | Task::CountIds { shares, .. } | Task::CompareSeals { shares, .. } => {
-                shares.len()
-            }
+            Task::Seek { shares, .. }
+            | Task::CountIds { shares, .. }
+            | Task::FindRepeats { shares, .. }
+            | Task::CompareSeals { shares, .. } => shares.len(),
         }
     }
 
@@ -210,6 +215,15 @@ impl Chore {
             Task::CountIds { shares, window, time } => {
                 let visit = |it: Accepted| share.ids += u64::from(window.has(&it.id, it.timestamp));
                 source.visit_payments(shares[number], window.after + 1..=*time, visit).await?;
+            }
+            Task::FindRepeats { shares, window, time, cut } => {
+                let (mut earlier, mut repeats) = (HashSet::new(), Vec::new());
+                let note = |it: Accepted| earlier.extend(window.has(&it.id, it.timestamp).then_some(it.id));
+                source.visit_payments(shares[number], window.after + 1..=*time, note).await?;
+                let seek =
+                    |it: Accepted| repeats.extend(earlier.contains(&it.id).then_some((it.timestamp, it.id)));
+                source.visit_payments(shares[number], time + 1..=*cut, seek).await?;
+                share.first_repeat = repeats.into_iter().min();
             }
             Task::CompareSeals { shares, expired } => {
                 share.first_wrong_seal = source.first_wrong_seal(shares[number], *expired).await?;

@@ -78,6 +78,12 @@ pub enum Violation {
         show_time(u64::from(*.0) * 1_000_000)
     )]
     WrongSeal(u32),
+    #[error(
+        "payment {id} was accepted twice, after a restore had forgotten it. Give up the second time, and all that followed, \
+         with --until {}",
+        show_time(*until)
+    )]
+    AcceptedTwice { id: PaymentId, until: u64 },
 }
 
 /// A timestamp as text, for people.

@@ -9,9 +9,9 @@ use tokio::sync::{Mutex, OnceCell};
 use tollgate_archive::{
     Accepted, Archive, ArchiveLimits, Finding, Segment, Store, StreamCursor, Tail, Tails,
 };
-use tollgate_export::{Crew, Limits, Outline, Source, StreamEnd, Traces, Worker};
+use tollgate_export::{Crew, Error as ExportError, Limits, Outline, Source, StreamEnd, Traces, Worker};
 use tollgate_multiraft::LastMarks;
-use tollgate_payment::{LedgerId, Payment, SignedPayment};
+use tollgate_payment::{LedgerId, Payment, PaymentId, SignedPayment};
 use tollgate_topology::Timestamp;
 
 use crate::progress::step;
@@ -171,11 +171,36 @@ impl OldEpoch {
         Ok(())
     }
 
-    /// Like [`Self::sealed_below`], but also before any file whose shard had forgotten some of its IDs.
-    pub(crate) async fn truly_sealed_below(&self, cut: u64, scratch: &Path) -> Result<u32> {
+    /// Like [`Self::sealed_below`], but also before any file whose shard had forgotten some of its IDs. Also returns whether that could
+    /// be checked, which an accepted loss of old segments may prevent.
+    pub(crate) async fn truly_sealed_below(
+        &self,
+        cut: u64,
+        carried: &[PaymentId],
+        scratch: &Path,
+    ) -> Result<(u32, bool)> {
         let _progress = step("Checking the sealed IDs", "");
-        let first_false = self.crew(scratch).await?.first_false_seal(cut).await?;
-        Ok(self.sealed_below(cut).await?.min(first_false.unwrap_or(u32::MAX)))
+        let sealed_below = self.sealed_below(cut).await?;
+        match self.crew(scratch).await?.first_false_seal(cut, carried).await {
+            Ok(first_false) => Ok((sealed_below.min(first_false.unwrap_or(u32::MAX)), true)),
+            Err(
+                loss @ (ExportError::Incomplete { .. }
+                | ExportError::Archive(tollgate_archive::Error::Damaged { .. })),
+            ) => {
+                let doubt = format!("the sealed IDs cannot be compared with the streams: {loss}");
+                ensure!(
+                    self.is_loss_accepted().await?,
+                    "{doubt}. Put that stream's lost file back, or put an empty file `accept-loss` in every store"
+                );
+                eprintln!("Going on although {doubt}.");
+                Ok((sealed_below, false))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn is_loss_accepted(&self) -> Result<bool> {
+        Ok(!try_join_all(self.archives.iter().map(Archive::is_loss_accepted)).await?.contains(&false))
     }
 
     /// The highest expiry, at or below `cut`, below which every ID is sealed. It lies before any file that is lost, unless the
@@ -184,7 +209,7 @@ impl OldEpoch {
         let period = self.period_seconds();
         let (mut low, mut high) =
             (self.source.epoch().ids_from() / period, u32::try_from(Timestamp(cut).seconds())? / period);
-        if try_join_all(self.archives.iter().map(Archive::is_loss_accepted)).await?.contains(&false) {
+        if !self.is_loss_accepted().await? {
             let unsealed = Archive::first_unsealed(&self.archives).await?;
             return self.before_damage(unsealed.min(low.max(high) * period)).await;
         }

@@ -171,7 +171,9 @@ impl Plan {
         let time = times.chain((!believes_marks).then_some(choice.clock.0)).fold(latest, u64::max);
 
         let totals = old.outline(cut, scratch).await?.books().totals;
-        let ids = IdWindow::expiring_from(old.truly_sealed_below(cut, scratch).await?, &totals);
+        let beyond_cut = Vec::from_iter(survivors.iter().map(|it| it.payment.id()));
+        let (ids_from, has_checked_ids) = old.truly_sealed_below(cut, &beyond_cut, scratch).await?;
+        let ids = IdWindow::expiring_from(ids_from, &totals);
         let lifetime = totals.longest_lifetime.0;
         let mut plan = Self {
             ledger: Ledger { id: old.ledger(), issuer: choice.issuer },
@@ -181,7 +183,7 @@ impl Plan {
             time,
             ids_from: ids.expiring_from,
             ids_after: ids.after,
-            has_checked_ids: true,
+            has_checked_ids,
             payments: totals.payments,
             survivors: count,
             unarchived,

@@ -122,6 +122,19 @@ fn without_a_majority_a_command_ends_unavailable() {
 }
 
 #[test]
+fn this_build_stays_out_of_a_cluster_that_is_held_in_format_26() {
+    let mut model = SimulatedCluster::found(
+        tollgate_directory::Genesis { format: 26, ..genesis(3, 3, 3).unwrap() },
+        1_000,
+    );
+    let build = tollgate_topology::Formats::OF_THIS_BUILD;
+    assert_eq!(model.view().check_format(build), Ok(()));
+    model.run(5);
+    model.command(DirectoryCommand::Issue(Credential::new(Credential::FORMAT_HOLD, [], "one"))).unwrap();
+    assert!(model.view().check_format(build).unwrap_err().contains("still in format 26"));
+}
+
+#[test]
 fn a_hold_lets_no_raise_begin_and_one_that_has_begun_finish() {
     let mut model = SimulatedCluster::new(3);
     let hold = |token| DirectoryCommand::Issue(Credential::new(Credential::FORMAT_HOLD, [], token));

@@ -49,7 +49,11 @@ impl Disaster {
         look(&old, &parent).await;
         old.local.kill_all();
         for store in stores {
-            fs::remove_file(segment(&store, 1)).unwrap();
+            // A payment that `look` has made there may have been uploaded too.
+            let (first, lost) = (segment(&store, 0), segment(&store, 1));
+            assert!(lost.exists());
+            let segments = fs::read_dir(first.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+            segments.filter(|it| *it != first).for_each(|it| fs::remove_file(it).unwrap());
             fs::write(store.join(STREAM).join("watermark"), &idle_mark).unwrap();
         }
         Self { old, early, late, parent, orphan }

@@ -179,10 +179,11 @@ async fn a_restore_relies_on_no_sealed_file_that_a_cluster_has_made_after_it_for
         if went_back {
             model.archives().await[0].note_went_back().await.unwrap();
         } else {
+            model.restore(model.now, 0).await;
             model.restore_with(model.now, 0, Some(opening(model.now, 9))).await;
         }
         seal(&model, 0, 0, Some(&mints[4])).await;
-        let first_false = model.crew(1).await.first_false_seal(model.now).await.unwrap().unwrap();
+        let first_false = model.crew(1).await.first_false_seal(model.now, &[]).await.unwrap().unwrap();
         assert!((START_S - 16..=mints[4].id().expiry().0).contains(&first_false), "{first_false}");
     }
 }
@@ -205,4 +206,32 @@ async fn a_recorded_audit_finds_a_mint_that_was_accepted_again_after_its_coin_wa
     seal(&model, 0, 0, None).await;
     let outcome = audit_since(&model.crew(1).await, model.issuer.public(), Some(record)).await;
     assert!(matches!(outcome, Err(Error::Violation(Violation::WrongSeal(_)))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_restore_keeps_no_second_acceptance_of_a_forgotten_mint() {
+    let mut model = Model::new(1).await;
+    let mints = mint(&mut model, 10).await;
+    model.restore(model.now, 0).await;
+    model.restore_with(model.now, 0, Some(opening(model.now, 9))).await;
+    let (new, id) = (mint(&mut model, 1).await[0].id(), mints[4].id());
+    let before = model.now;
+    model.accept(mints[4].clone());
+    model.upload_all().await;
+
+    let crew = model.crew(1).await;
+    let twice = |until| Violation::AcceptedTwice { id, until }.to_string();
+    assert_eq!(crew.first_false_seal(before, &[new]).await.unwrap(), None);
+    assert_eq!(crew.first_false_seal(before, &[new, id]).await.unwrap_err().to_string(), twice(before));
+    assert_eq!(crew.first_false_seal(model.now, &[]).await.unwrap_err().to_string(), twice(model.now - 1));
+}
+
+#[tokio::test]
+async fn the_segments_before_a_first_restore_are_not_needed_to_check_it() {
+    let mut model = Model::new(1).await;
+    mint(&mut model, 10).await;
+    let old = model.segments(0);
+    model.restore_with(model.now, 0, Some(opening(model.now, 10))).await;
+    old.iter().for_each(|it| fs::remove_file(it).unwrap());
+    assert_eq!(model.crew(1).await.first_false_seal(model.now, &[]).await.unwrap(), None);
 }
