@@ -262,6 +262,7 @@
 
 - [deabbc1e took a disk of format 27 for a damaged one, and set it aside](old-build-sets-new-data-aside.md)
 - [Nodes of 657d967a acked payments after "The upgrade is finished", and those coins were spent again](old-nodes-pass-the-fence.md)
+- [This build joined a cluster that was held in format 26](opening-format-26-broke-a-hold.md)
 - [While every store is down, a spare witness stops an upgrade half way](spare-witness-stalls-a-raise.md)
 - [The upgrade from 657d967a went wrong beside absent nodes](upgrade-beside-absent-nodes.md)
 - [The upgrade from 657d967a needed a right that no page gives](upgrade-needed-a-right-to-delete.md)
