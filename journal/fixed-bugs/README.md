@@ -314,6 +314,7 @@
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
 - [The quota of coins went by the leader's memory alone](quota-ignores-followers.md)
 - [A token's quota of coins was miscounted both ways](quota-of-coins-miscounts.md)
+- [Behind a firewall that rejects, `node remove` succeeded while a node still trusted the removed certificate](removal-passes-a-rejecting-firewall.md)
 - [Without the archive, a process started unaware of a removal](removal-unknown-without-the-archive.md)
 - [Witnesses let a removed node in](removed-node-is-let-in.md)
 - [Repeating a failed `revoke` revoked the name's new token](repeated-revoke-hits-a-new-token.md)
@@ -329,6 +330,7 @@
 - [Clients that share a proxy's connection were evicted together](shared-proxy-connection.md)
 - [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)
 - [A token could fill the ledger with small coins](token-fills-ledger.md)
+- [A node with a slow clock served expired tokens](tokens-go-by-one-clock.md)
 - [A witness that had yet to learn of removals took a removed node's other requests](unaware-witness-takes-other-requests.md)
 
 ## Assets, issuers and imports

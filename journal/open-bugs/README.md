@@ -64,7 +64,6 @@
 - [A flood of one shop's refunds stops the transfers of all others](refunds-stop-others-transfers.md)
 - [A sale can be refunded too much](refunds-that-the-index-cannot-count.md)
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
-- [Behind a firewall that rejects, `node remove` succeeds while a node still trusts the removed certificate](removal-passes-a-rejecting-firewall.md)
 - [A restart can replay its log for 23 s](restarts-are-slow.md)
 - [After a restore, a wrong clock can let a wallet's copy take an invoice again](restore-needs-right-clocks.md)
 - [After a restore as root, nodes that run as `tollgate` cannot archive](restored-archive-is-not-writable.md)
@@ -91,7 +90,6 @@
 - [After a minute, the planner splits a busy sweep's slot, and the chain slows to a few hundred links a second for good](sweep-chain-is-cut.md)
 - [The target for speed is missed](target-is-missed.md)
 - [Some tests demand less than the promises](tests-are-weaker-than-promises.md)
-- [A node with a slow clock serves expired tokens](tokens-go-by-one-clock.md)
 - [Every transfer can fail while the index is ready and no alert fires](transfers-fail-without-an-alert.md)
 - [After a long outage, transfers, balances and the wallet can stop until ledger time has caught up](transfers-stop-after-an-outage.md)
 - [A replica that gives up its state does not compare the entries that it has not applied](unapplied-entries-are-not-compared.md)

@@ -13,8 +13,14 @@ use tollgate_admin::{Admin, Error};
 use tollgate_client::ConnectArgs;
 
 /// The refusals that another node may not give.
-const OF_ONE_NODE: [&str; 5] =
-    ["starting", "credential_too_new", "directory_unavailable", "no_majority", "archive_unavailable"];
+const OF_ONE_NODE: [&str; 6] = [
+    "starting",
+    "credential_too_new",
+    "clock_in_doubt",
+    "directory_unavailable",
+    "no_majority",
+    "archive_unavailable",
+];
 /// A node that takes longer to say that it is ready is asked after the others.
 const READY_WITHIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);

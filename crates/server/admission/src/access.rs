@@ -12,6 +12,7 @@ use tollgate_directory::{Credential, View};
 use tollgate_payment::{LedgerId, PublicKey};
 use tollgate_topology::{ClientId, FeedShare, Scope};
 
+use crate::clocks::Clocks;
 use crate::rate_limit::RateLimit;
 use crate::signed::{SignedToken, Verifier, signer_of};
 
@@ -51,7 +52,7 @@ pub fn refusal_of_unknown(token: &str, is_confirmed: impl Fn() -> bool) -> Denie
     }
 }
 
-/// The time by which tokens expire.
+/// This machine's clock.
 pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
@@ -59,6 +60,8 @@ pub fn unix_s() -> u64 {
 /// The cluster's credentials, arranged for looking up.
 pub struct Keyring {
     verifier: Verifier,
+    clocks: Arc<Clocks>,
+    needs_clocks: bool,
     /// That of the view from which they came.
     version: Option<u64>,
     clients: HashMap<ClientId, FeedShare>,
@@ -75,6 +78,8 @@ impl Keyring {
     pub fn new(ledger: LedgerId) -> Self {
         Self {
             verifier: Verifier::new(ledger),
+            clocks: Arc::default(),
+            needs_clocks: false,
             version: None,
             clients: HashMap::new(),
             by_token: HashMap::new(),
@@ -92,6 +97,8 @@ impl Keyring {
         self.version = Some(*version);
         let credentials =
             Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&client_id(it))));
+        self.needs_clocks =
+            credentials.iter().any(|it| it.expires_unix_s.is_some() || it.scopes.contains(&Scope::Sign));
         self.clients = credentials.iter().map(|it| (client_id(it), feed_share(it))).collect();
         self.by_token = credentials.iter().map(|it| (it.token_sha256, Credential::clone(it))).collect();
         // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
@@ -147,7 +154,7 @@ impl Keyring {
         if credential.scopes.contains(&Scope::Sign) != key.is_some() {
             return Err(Denied::Unknown);
         }
-        Ok((credential, key.map(|key| self.verifier.verify(token, key, unix_s())).transpose()?))
+        Ok((credential, key.map(|key| self.verifier.verify(token, key, self.clocks.now())).transpose()?))
     }
 
     pub fn credential_by_hash(&self, token_sha256: Option<[u8; 32]>) -> Result<&Credential, Denied> {
@@ -156,10 +163,22 @@ impl Keyring {
             let was_known = self.ever_known.contains(&hash) || self.banned.contains(&client_of(&hash));
             return Err(if was_known { Denied::Revoked } else { Denied::Unknown });
         };
-        if credential.has_expired(unix_s()) {
-            return Err(Denied::Expired);
+        if credential.expires_unix_s.is_some() {
+            let verdict_at =
+                |now_s| if credential.has_expired(now_s) { Err(Denied::Expired) } else { Ok(()) };
+            self.clocks.now().judge(verdict_at)?;
         }
         Ok(credential)
+    }
+
+    /// They must be read before a token that can expire is served.
+    pub fn clocks(&self) -> &Arc<Clocks> {
+        &self.clocks
+    }
+
+    /// Whether any token can expire.
+    pub fn needs_clocks(&self) -> bool {
+        self.needs_clocks
     }
 
     pub fn banned(&self) -> &BTreeSet<ClientId> {

@@ -7,6 +7,7 @@
 //! Each step is cheaper than the next, so a request that will be refused costs little.
 
 mod access;
+mod clocks;
 mod hot_slots;
 mod meters;
 mod queues;
@@ -21,6 +22,7 @@ mod suspicion;
 pub use access::{
     ANYONE, Keyring, check_name, client_of, new_dated_token, new_token, refusal_of_unknown, unix_s,
 };
+pub use clocks::{CLOCKS_READ, Clocks, READ_CLOCKS_EVERY, TimeSpan};
 pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;

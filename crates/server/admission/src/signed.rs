@@ -17,6 +17,8 @@ use tollgate_api::{Denied, Scope};
 use tollgate_directory::Credential;
 use tollgate_payment::{Address, LedgerId, PublicKey, SecretKey};
 
+use crate::clocks::TimeSpan;
+
 /// The longest that a token may have left to live.
 pub const MAX_SIGNED_LIFE_S: u64 = 3600;
 /// The most owners that a token may name.
@@ -148,27 +150,28 @@ impl Verifier {
     }
 
     /// `key` is the token's [`signer_of`].
-    pub fn verify(&self, token: &str, key: PublicKey, now_s: u64) -> Result<Arc<SignedToken>, Denied> {
+    pub fn verify(&self, token: &str, key: PublicKey, now: TimeSpan) -> Result<Arc<SignedToken>, Denied> {
         let hash = Credential::hash(token);
         let remembered = self.remembered.lock().get(&hash).cloned();
         let signed = match remembered {
             Some(outcome) => outcome,
             None => {
-                let outcome = SignedToken::new(key, self.read(token, key, now_s)?).map(Arc::new);
+                let outcome = SignedToken::new(key, self.read(token, key, now)?).map(Arc::new);
                 self.remembered.lock().insert(hash, outcome.clone());
                 outcome
             }
         }?;
-        if signed.expires_unix_s <= now_s { Err(Denied::Expired) } else { Ok(signed) }
+        now.check_expiry(signed.expires_unix_s).map(|()| signed)
     }
 
-    fn read(&self, token: &str, key: PublicKey, now_s: u64) -> Result<Claims, Denied> {
+    fn read(&self, token: &str, key: PublicKey, now: TimeSpan) -> Result<Claims, Denied> {
         let TokenData { header, claims } = dangerous::insecure_decode::<Claims>(token)
             .map_err(|_| Denied::Invalid("it needs `aud`, `exp` and `owners`, in their right forms"))?;
         if header.alg != Algorithm::EdDSA || header.crit.is_some() {
             return Err(Denied::Invalid("its algorithm must be EdDSA, with no `crit`"));
         }
-        claims.check(self.ledger, now_s)?;
+        now.judge(|now_s| claims.check(self.ledger, now_s))?;
+        let now_s = now.latest_s;
         if self.count(key, now_s, 0) >= NEW_TOKENS_PER_S {
             return Err(Denied::TooManyNewTokens);
         }
@@ -213,7 +216,7 @@ mod tests {
     }
 
     fn judge(verifier: &Verifier, token: &str, now_s: u64) -> Result<(), Denied> {
-        verifier.verify(token, signer_of(token).unwrap(), now_s).map(drop)
+        verifier.verify(token, signer_of(token).unwrap(), now_s.into()).map(drop)
     }
 
     #[test]
@@ -232,7 +235,7 @@ mod tests {
             "TA5MDkwOTA5MDkwOTA5MDkwOTA5MDkwOTA5MDkwOTA5MDkwOTA5MDkwOTA5MDkwOTA5MDkiXSwic2NvcGUiOiJmZWVkI",
             "n0.gVvDjOyTBbAs6bc2okdcyruQtgHr6eqlMl2R4lppP1gDV9gRsNVAmeFjv5SMBmSTBKkzxR0xQaSjNFyrv-1lDg",
         );
-        let signed = Verifier::new(LEDGER).verify(token, signer_of(token).unwrap(), NOW).unwrap();
+        let signed = Verifier::new(LEDGER).verify(token, signer_of(token).unwrap(), NOW.into()).unwrap();
         assert_eq!((signed.key, signed.expires_unix_s), (SecretKey::from_seed(&[1; 32]).public(), NOW + 600));
         assert_eq!((&signed.owners, &signed.scopes[..]), (&[PublicKey([9; 32])].into(), &[Scope::Feed][..]));
     }

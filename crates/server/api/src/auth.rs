@@ -51,6 +51,11 @@ pub enum Denied {
     /// And so is this.
     #[error("too many new tokens of this signer have come within a second")]
     TooManyNewTokens,
+    /// And this, at another machine.
+    #[error(
+        "this machine cannot tell whether the credential is in date, since other clocks do not bear out its own"
+    )]
+    ClockInDoubt,
 }
 
 impl From<Denied> for ApiError {
@@ -70,6 +75,10 @@ impl From<Denied> for ApiError {
                 let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", denied);
                 return error.retry_after(Duration::from_secs(1));
             }
+            Denied::ClockInDoubt => {
+                let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "clock_in_doubt", denied);
+                return error.retry_after(Duration::from_millis(250));
+            }
             Denied::ScopeMissing(_) => return Self::new(StatusCode::FORBIDDEN, "scope_missing", denied),
             Denied::OtherOwner => return Self::new(StatusCode::FORBIDDEN, "other_owner", denied),
         };
@@ -81,7 +90,7 @@ impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
         match denied {
             Denied::ScopeMissing(_) | Denied::OtherOwner => Self::permission_denied(denied.to_string()),
-            Denied::Unconfirmed | Denied::NotYetKnown | Denied::TooManyNewTokens => {
+            Denied::Unconfirmed | Denied::NotYetKnown | Denied::TooManyNewTokens | Denied::ClockInDoubt => {
                 Self::unavailable(denied.to_string())
             }
             _ => Self::unauthenticated(denied.to_string()),
@@ -143,6 +152,7 @@ impl dyn Service {
             Err(Denied::Missing) => Level::Missing,
             Err(Denied::Expired) => Level::Expired,
             Err(Denied::Revoked) => Level::Revoked,
+            Err(Denied::ClockInDoubt) => return Err(Denied::ClockInDoubt),
             Err(_) => Level::Unknown,
         };
         Ok(Access {

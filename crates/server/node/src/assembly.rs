@@ -251,6 +251,7 @@ impl<'a> Parts<'a> {
         ));
         if config.secure {
             tokio::spawn(crate::lease::keep(self.id, access.clone(), lanes.clone(), self.mesh.clone()));
+            tokio::spawn(crate::clocks::keep_reading(peer_views.clone()));
             tokio::spawn(crate::tokens::finish_revocations(self.id, access.clone()));
             tokio::spawn(voters::follow_voters(peer_views.clone()));
         }

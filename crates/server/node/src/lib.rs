@@ -23,6 +23,7 @@ mod as_witness;
 mod assembly;
 mod bad_link;
 mod catching_up;
+mod clocks;
 pub mod config;
 mod confirmation;
 mod data_dir;

@@ -24,6 +24,8 @@ pub enum PeerCall {
     SpoolFront(u32),
     /// Asked only of nodes that offer format 27.
     Uptime,
+    /// Answered with the Unix time in microseconds. A node from before format 28 answers with nothing.
+    Clock,
 }
 
 impl PeerCall {

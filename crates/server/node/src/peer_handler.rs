@@ -49,6 +49,7 @@ impl Handler for PeerHandler {
                     encode(own_report(*id, name, &view, &self.lanes, &self.raised).await)
                 }
                 Ok(PeerCall::Uptime) => encode(Uptime::of(self.peer_views.id, self.started)),
+                Ok(PeerCall::Clock) => encode(tollgate_process::wall_clock().0),
                 Err(_) => Vec::new(),
             }
         })

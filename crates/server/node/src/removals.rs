@@ -1,8 +1,8 @@
 //! Making sure that no process takes the certificate of a node or witness that the directory has removed.
 //!
 //! Nodes hear of it in their views, and tell the witnesses. A process that starts [reads the archive](revoked_in_archive) after it
-//! has bound its peer port, and before it serves that. So a process is safe once it has saved the removal, or if nothing listens
-//! at its address after the archive has shown the removal. One that is merely silent may be running, and is not safe.
+//! has bound its peer port, and before it serves that. A process is safe only once it says that it has saved the removal. Silence
+//! proves nothing, and neither does a refused connection, which may come from a firewall in front of a running process.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -56,7 +56,7 @@ impl Removals for RemovalCheck {
                 let is_archived = revoked_in_archive(&self.stores, Some(self.cluster))
                     .await
                     .is_some_and(|it| it.is_superset(&revoked));
-                let unaware = self.unaware(&view, is_archived).await;
+                let unaware = self.unaware(&view).await;
                 let is_late = Instant::now() >= deadline;
                 if unaware.is_empty() && (is_archived || self.stores.is_empty() || is_late) {
                     return Ok(());
@@ -74,7 +74,7 @@ impl Removals for RemovalCheck {
 
 impl RemovalCheck {
     /// Names the processes that are not known to be safe, each with the reason.
-    async fn unaware(&self, view: &View, is_archived: bool) -> Vec<String> {
+    async fn unaware(&self, view: &View) -> Vec<String> {
         let nodes = || view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
         let calls = Vec::from_iter(nodes().map(|it| self.ask_node(it, view.version)));
         let (of_nodes, of_witnesses) = tokio::join!(
@@ -83,8 +83,7 @@ impl RemovalCheck {
         );
         let names =
             nodes().map(|it| &it.profile.name).chain(view.witnesses.present().map(|it| &it.profile.name));
-        let is_safe = |error: &io::Error| is_archived && error.kind() == io::ErrorKind::ConnectionRefused;
-        let troubles = of_nodes.into_iter().chain(of_witnesses).map(|it| it.err().filter(|it| !is_safe(it)));
+        let troubles = of_nodes.into_iter().chain(of_witnesses).map(Result::err);
         names.zip(troubles).filter_map(|(name, trouble)| Some(format!("{name} ({})", trouble?))).collect()
     }
 

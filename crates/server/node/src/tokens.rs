@@ -98,8 +98,8 @@ impl Access {
         let lease = self.lease.left() * 7 / 8;
         let expiry_s =
             self.keyring().credential_by_hash(token_sha256).map_or(Some(0), |it| it.expires_unix_s);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        expiry_s.map_or(lease, |it| lease.min(Duration::from_secs(it).saturating_sub(now)))
+        let next_s = || self.keyring().clocks().now().latest_s + 1;
+        expiry_s.map_or(lease, |it| lease.min(Duration::from_secs(it.saturating_sub(next_s()))))
     }
 
     /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,

@@ -33,7 +33,7 @@ fn door(cluster: &TestCluster, token: Option<&str>) -> Endpoint {
 }
 
 /// Returns the token once the node knows it.
-async fn issue(
+pub async fn issue(
     cluster: &TestCluster,
     name: &str,
     expires_unix_s: Option<u64>,

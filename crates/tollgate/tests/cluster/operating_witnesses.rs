@@ -156,7 +156,9 @@ async fn two_lost_witnesses_are_abandoned_and_replaced() {
         cluster.local.add_witness(Some(lost)).unwrap();
         cluster.local.witness_mut(3 + lost).start().unwrap();
     }
-    assert!(command(&cluster, "witness remove witness-2").await.unwrap().contains("is removed"));
+    // It cannot succeed before the other lost witness has left too.
+    let removal = async || command(&cluster, "witness remove witness-2").await.ok();
+    assert!(eventually("the removal", removal).await.contains("is removed"));
     cluster.local.witness_mut(2).kill();
     cluster.assert_spendable(&coins[12..]).await;
     cluster.audit().await;

@@ -42,6 +42,17 @@ async fn remove(cluster: &TestCluster) {
     eventually("the removal", async || cluster.admin(0).remove("node-4").await.ok()).await;
 }
 
+/// The removal takes effect, but the command names each process that has not confirmed it.
+async fn remove_despite(cluster: &TestCluster, absent: &[&str]) {
+    let verdict = async || {
+        let refusal = cluster.admin(0).remove("node-4").await.expect_err("it succeeded").to_string();
+        let named = |name: &str| refusal.contains(&format!("{name} ("));
+        let mut all = (1..=3).flat_map(|it| [format!("node-{it}"), format!("witness-{it}")]);
+        all.all(|it| named(&it) == absent.contains(&&*it)).then_some(())
+    };
+    eventually("those that are absent to be named", verdict).await;
+}
+
 async fn dial(cluster: &TestCluster, key: &Identity, witness: usize) -> std::io::Result<ChannelReader> {
     let (address, id) = (cluster.local.witness(witness).peer_address.to_string(), cluster.ledger.id);
     let hello = ClusterId { ledger: id, epoch: 0 };
@@ -83,7 +94,7 @@ async fn a_process_that_missed_the_removal_or_lost_its_disk_refuses_from_its_sta
     let (mut cluster, key) = cluster_and_leaked_key().await;
     cluster.local.node_mut(2).kill();
     cluster.local.witness_mut(2).kill();
-    remove(&cluster).await;
+    remove_despite(&cluster, &["node-3", "witness-3"]).await;
     cluster.local.cut_power();
 
     cluster.local.node_mut(2).start().unwrap();
@@ -135,7 +146,8 @@ async fn neither_a_node_that_missed_its_removal_nor_a_restore_speaks_to_a_witnes
     cluster.local.node_mut(2).kill();
     eventually("a directory without that node", async || cluster.admin(0).status().await.ok()).await;
     let removal = cluster.local.command().args(["witness", "remove", "witness-1"]).output().unwrap();
-    assert!(removal.status.success(), "{removal:?}");
+    let said = String::from_utf8_lossy(&removal.stderr);
+    assert!(said.contains("witness-1 is removed") && said.contains("node-3 ("), "{removal:?}");
     cluster.local.cut_power();
 
     let (removed, (greeted, mut greetings)) =
@@ -242,7 +254,7 @@ async fn a_node_that_missed_the_removal_refuses_it_with_no_archive_and_no_witnes
 async fn is_let_in_by_a_node_that_missed_the_removal(dead_witnesses: usize) -> bool {
     let (mut cluster, key) = cluster_and_leaked_key().await;
     cluster.local.node_mut(2).kill();
-    remove(&cluster).await;
+    remove_despite(&cluster, &["node-3"]).await;
     (0..2).for_each(|node| cluster.local.node_mut(node).kill());
     (0..dead_witnesses).for_each(|witness| cluster.local.witness_mut(witness).kill());
     unmount_the_archive(&cluster);
@@ -278,8 +290,9 @@ async fn a_node_without_its_disk_and_the_archive_joins_through_no_removed_seed()
 async fn two_removed_nodes_cannot_vouch_for_each_other() {
     let (mut cluster, key) = cluster_and_leaked_key().await;
     let second = leak_a_key(&mut cluster).await;
-    eventually("the other removal", async || cluster.admin(0).remove("node-5").await.ok()).await;
-    remove(&cluster).await;
+    // Both are dead, so this succeeds only once the first is removed.
+    let other = eventually("the other removal", async || cluster.admin(0).remove("node-5").await.ok());
+    tokio::join!(other, remove(&cluster));
     start_a_witness_without_its_disk_and_the_archive(&mut cluster);
     let is_in = takes_marks_from(&cluster, &key).await || takes_marks_from(&cluster, &second).await;
     known_bug("removal-known-to-nobody-in-reach", "let them in", || {

@@ -176,6 +176,12 @@ impl Client {
         }
     }
 
+    /// The clock of the endpoint at this position, in Unix seconds. `None` if there is no such endpoint, or its one try fails.
+    pub async fn clock_at(&self, position: usize) -> Option<u32> {
+        self.shared.endpoints.get(position)?;
+        self.time_at(position).await.ok()
+    }
+
     /// One node's clock, in Unix seconds.
     async fn time_at(&self, position: usize) -> Result<u32, TryError> {
         Ok(Connection::open(self.endpoint(position)).await?.time().await?)

@@ -14,7 +14,8 @@ use tollgate_payment::{Address, ClientRequest, ClientResponse, LedgerId, RetryRe
 use tollgate_proto::v1::{FeedRequest, feed_client::FeedClient};
 
 use super::*;
-use crate::feed::read_to_now;
+use crate::feed::{clock_an_hour_ahead, read_to_now};
+use crate::scattered_expiries::{prepare_machines, shift_clock};
 use crate::support::with_token;
 
 async fn secure_cluster(nodes: usize) -> TestCluster {
@@ -103,6 +104,50 @@ impl Signer {
         let mut claims = self.claims(owner);
         change(&mut claims);
         claims.sign(&read_seed(&self.file).unwrap())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_wrong_clock_sends_the_tokens_that_it_would_misjudge_elsewhere() {
+    let mut cluster = secure_cluster(3).await;
+    prepare_machines(&mut cluster).await;
+    cluster.local.start().await.unwrap();
+    let signer = Signer::new(&cluster, "platform", "--scope pay,feed").await;
+    let sign = |exp| signer.token(cluster.alice.public(), |it| it.exp = exp);
+    let (ended, live) = (sign(now_s() - 60), sign(now_s() + 900));
+    let stored = crate::access::issue(&cluster, "ended", Some(now_s() - 60), None).await;
+    let route = format!("payments/{}/record", mint(&cluster, &cluster.alice, &[5], b"").await.id());
+    let answers_are = async |node: usize, wanted: [u16; 2]| {
+        let url = format!("{}/v1/{route}", cluster.endpoints[node].url().trim_end_matches('/'));
+        let ask = |token| first_status(http(&cluster).get(&url).bearer_auth(token));
+        let are_right = async || {
+            ([ask(&ended).await, ask(&live).await] == wanted && ask(&stored).await == wanted[0]).then_some(())
+        };
+        eventually(&format!("{wanted:?} at node {node}"), are_right).await;
+    };
+    for (shift_s, wanted) in [(-600, [503, 200]), (1200, [401, 503]), (0, [401, 200])] {
+        shift_clock(&cluster, 2, shift_s);
+        answers_are(2, wanted).await;
+        answers_are(0, [401, 200]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_with_a_wrong_clock_gives_no_verdict_that_depends_on_it() {
+    let cluster = secure_cluster(3).await;
+    let (folder, mut command) = (cluster.local.dir(), cluster.local.command());
+    command.envs(clock_an_hour_ahead(folder));
+    let index = IndexProcess::for_wallets(command, &cluster.local).unwrap();
+    let (signer, owner) = (Signer::new(&cluster, "platform", "--scope feed").await, cluster.alice.public());
+    balance(&index, owner).await;
+    let url = format!("{}/v1/owners/{}/balance", index.api.url, Address(owner));
+    let offset = std::fs::File::options().write(true).open(folder.join("offset")).unwrap();
+    let tokens = [now_s() - 60, now_s() + 900].map(|exp| signer.token(owner, |it| it.exp = exp));
+    for (shift_s, wanted) in [(3600i64, [401, 503]), (-600, [503, 200]), (0, [401, 200])] {
+        std::os::unix::fs::FileExt::write_all_at(&offset, &shift_s.to_ne_bytes(), 0).unwrap();
+        let ask = |token| first_status(http(&cluster).get(&url).bearer_auth(token));
+        let are_right = async || ([ask(&tokens[0]).await, ask(&tokens[1]).await] == wanted).then_some(());
+        eventually(&format!("{wanted:?}"), are_right).await;
     }
 }
 

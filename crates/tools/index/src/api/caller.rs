@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{HeaderMap, StatusCode, request::Parts};
-use tollgate_admission::{SignedToken, refusal_of_unknown, signer_of, unix_s};
+use tollgate_admission::{SignedToken, TimeSpan, refusal_of_unknown, signer_of};
 use tollgate_api::{ApiError, Denied, Scope, Service, bearer_token};
 use tollgate_index_store::{Account, Database, Layout, Snapshot, State};
 use tollgate_payment::{Address, Asset, PublicKey};
@@ -78,8 +78,11 @@ impl Caller {
     /// Checks the token's signature, if it has one. That is done only for a key that the cluster has lately vouched for.
     async fn verified(api: &Arc<Api>, headers: &HeaderMap, owner: PublicKey) -> Result<Self, ApiError> {
         let token = bearer_token(headers);
-        if token.and_then(signer_of).is_some_and(|key| !api.tokens.is_known(Some(key.0))) {
-            Self::unjudged(api, token, None, owner)?.judge_token().await?;
+        if let Some(key) = token.and_then(signer_of) {
+            if !api.tokens.is_known(Some(key.0)) {
+                Self::unjudged(api, token, None, owner)?.judge_token().await?;
+            }
+            api.tokens.read_clocks(&api.client).await;
         }
         Self::unjudged(api, token, api.tokens.verify(token)?, owner)
     }
@@ -161,7 +164,7 @@ impl Caller {
         let is_valid = matches!(access.level(), Level::Owner | Level::Reader | Level::OtherOwner);
         self.api.tokens.note(self.token_sha256, is_valid);
         let access = match &self.signed {
-            Some(signed) if is_valid => narrow(access, signed, owner)?,
+            Some(signed) if is_valid => narrow(access, signed, owner, self.api.tokens.clocks.now())?,
             _ => access,
         };
         let denied = match access.level() {
@@ -218,10 +221,13 @@ impl Caller {
 }
 
 /// What a signed token may do, given what its signer may.
-fn narrow(mut access: Access, signed: &SignedToken, owner: PublicKey) -> Result<Access, Denied> {
-    if signed.expires_unix_s <= unix_s() {
-        return Err(Denied::Expired);
-    }
+fn narrow(
+    mut access: Access,
+    signed: &SignedToken,
+    owner: PublicKey,
+    now: TimeSpan,
+) -> Result<Access, Denied> {
+    now.check_expiry(signed.expires_unix_s)?;
     if !signed.scopes.contains(&Scope::Feed) {
         return Err(Denied::ScopeMissing(Scope::Feed));
     }

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use axum::body::Bytes;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use tollgate_admission::{SignedToken, Verifier, signer_of, unix_s};
+use tollgate_admission::{CLOCKS_READ, Clocks, READ_CLOCKS_EVERY, SignedToken, Verifier, signer_of};
 use tollgate_api::{Caller, Denied, Replier, Scope, Service, Tag};
+use tollgate_client::Client;
 use tollgate_payment::{ClientRequest, Ledger};
 use tollgate_topology::ClientId;
 
@@ -24,6 +25,8 @@ pub(super) type TokenHash = Option<[u8; 32]>;
 pub(super) struct Tokens {
     ledger: Ledger,
     verifier: Verifier,
+    pub clocks: Clocks,
+    clocks_asked: Mutex<Option<Instant>>,
     uses: Mutex<HashMap<TokenHash, Use>>,
 }
 
@@ -45,7 +48,30 @@ pub(super) fn hash(token: Option<&str>) -> TokenHash {
 
 impl Tokens {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, verifier: Verifier::new(ledger.id), uses: Mutex::default() }
+        let (clocks, clocks_asked, uses) = Default::default();
+        Self { ledger, verifier: Verifier::new(ledger.id), clocks, clocks_asked, uses }
+    }
+
+    /// Keeps the readings of the nodes' clocks fresh while signed tokens come. Only the first reading is waited for.
+    pub async fn read_clocks(self: &Arc<Self>, client: &Client) {
+        let is_due = {
+            let mut asked = self.clocks_asked.lock();
+            asked.take_if(|it| it.elapsed() >= READ_CLOCKS_EVERY);
+            let is_due = asked.is_none();
+            asked.get_or_insert_with(Instant::now);
+            is_due
+        };
+        if is_due {
+            let (this, client) = (self.clone(), client.clone());
+            tokio::spawn(async move {
+                let client = &client;
+                let ask = |at| async move { Some(Duration::from_secs(client.clock_at(at).await?.into())) };
+                this.clocks.read((0..CLOCKS_READ).map(|at| (at as u32, ask(at))).collect()).await;
+            });
+        }
+        while !self.clocks.were_read() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 
     pub fn is_known(&self, token: TokenHash) -> bool {
@@ -54,7 +80,7 @@ impl Tokens {
 
     /// `None` if it is no signed token. Whether its signer is registered is for the cluster to say.
     pub fn verify(&self, token: Option<&str>) -> Result<Option<Arc<SignedToken>>, Denied> {
-        token.and_then(|it| Some(self.verifier.verify(it, signer_of(it)?, unix_s()))).transpose()
+        token.and_then(|it| Some(self.verifier.verify(it, signer_of(it)?, self.clocks.now()))).transpose()
     }
 
     /// Returns how many requests the token then has under way.
