@@ -421,6 +421,8 @@
 - [Two copies of a wallet took one coin for one invoice](two-tills-took-one-coin.md)
 - [After a restore, one slow clock got every payment of a wallet rejected](wallet-follows-a-slow-clock.md)
 - [An upgraded wallet missed some of what 1.0.0 had done](wallet-missed-what-the-release-did.md)
+- [The wallet's refund did not depend on its receipt](wallet-refunded-without-a-receipt.md)
+- [The wallet could no longer refund two kinds of sale at an invoice's key](wallet-refused-refunds-at-an-invoice-key.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
 - [A wallet paid no request and took no invoice while any shard or the archive was down](wallet-stopped-by-an-outage.md)
 - [A wallet with 500,000 coins never got a balance](wallet-with-many-coins.md)

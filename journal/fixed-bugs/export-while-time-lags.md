@@ -23,3 +23,5 @@ Ledger time was over an hour behind, as after a long outage. A wallet was made, 
 **Cost.** One more query of one row for each page of payments, only at an index that began from an export. It was not timed.
 A database of 1.2.0 notes the time of its upgrade. So a folder that is older than that, and has not yet read past the export, needs an index with the whole feed.
 A folder that has already skipped payments does not go back for them. The index's clock and the wallet's must agree within an hour.
+
+An independent tester (a model) showed the case of `--since` on real processes too, where one run for 25,000 took 81,920. Its script passes with this fix.

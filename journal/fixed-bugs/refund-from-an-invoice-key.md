@@ -28,7 +28,7 @@ Making every refund spend its sale's coin would have let the ledger decide. But 
 
 `receive` with a token for the main key alone can read neither the sale nor its refunds. It then takes only a coin that is unspent, so any refund was paid with other money at that invoice's key.
 
-A restore that loses the receipt and keeps the wallet's refund gives the sale back to the invoice's key, until the wallet next moves that coin. We have not tried that.
+A restore that loses the receipt and keeps the wallet's refund gives the sale back to the invoice's key, so [the refund now spends the moved coin](wallet-refunded-without-a-receipt.md).
 
 ## The same mistake elsewhere
 

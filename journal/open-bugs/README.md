@@ -61,6 +61,7 @@
 - [A quiet audit compares only the sum of all assets](quiet-audit-mixes-assets.md)
 - [Racing appends can make a page of a locker that no client reads](racing-appends-make-a-huge-page.md)
 - [A reader of the feed that falls into the archive on a busy shard never catches up](reader-never-catches-up.md)
+- [An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt](refund-without-its-receipt.md)
 - [A flood of one shop's refunds stops the transfers of all others](refunds-stop-others-transfers.md)
 - [A sale can be refunded too much](refunds-that-the-index-cannot-count.md)
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)

@@ -130,8 +130,13 @@ impl Wallet {
         }
         let change = change.map(|amount| self.output(self.owner(), amount));
         let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect()).mixed();
+        self.send_decided(Draft { reference: reference.into(), ..draft }).await
+    }
+
+    /// Sends a payment that spends its anchor. `None` if a rival has done so first.
+    pub(super) async fn send_decided(&mut self, draft: Draft) -> Result<Option<Payment>, WalletError> {
         self.holdings.decided_in = Some(self.holdings.epoch);
-        let outcome = self.send(Draft { reference: reference.into(), ..draft }, None).await;
+        let outcome = self.send(draft, None).await;
         self.forget_decision();
         unless_beaten(outcome)
     }

@@ -7,8 +7,9 @@
 //!
 //! The index counts each key's refunds apart, and other programs may refund a sale at an invoice's key from that key. So the wallet
 //! counts those too. Before it refunds such a sale, it moves its coin to the main key, after which the index allows that key none.
+//! A sale may pay both kinds of key. A refund of more than is left at the main key then stands in for a body of all that is left there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use tokio::time::Instant;
 use tollgate_payment::{
@@ -22,6 +23,9 @@ use super::{Wallet, WalletError, WalletEvent, selection};
 use crate::index::{Extent, IndexError, refund_reference};
 use crate::transfers::{Body, Order, Step};
 use crate::{Details, FoundPayment, Refund, TransferError, Transfers};
+
+/// A customer can pay an invoice's key any number of equal coins.
+const MOST_MOVED_COINS: usize = 16;
 
 impl Wallet {
     /// Pays back `amount`, or else all that has yet to be refunded. It goes to `to`, or else to the
@@ -49,31 +53,68 @@ impl Wallet {
         let (reference, deadline, call) = (refund_reference(id), self.deadline(), rand::random::<u128>());
         let invoice_keys = self.keys().invoice_keys_paid_by(signed.payment(), self.asset);
         // The index bounds the refunds of the main key by what that was paid, so another key's cannot add up with them.
-        let mut is_taken_over = first_coin.is_some();
+        let (at_main_key, mut is_beyond_main_key) =
+            (signed.payment().paid_to(self.owner(), self.asset), false);
+        let (mut taken_over_with, mut last_answer) = (None, None);
         loop {
             in_time(deadline)?;
             let extent = self.catch_up_with_refunds(Some(timestamp_us), deadline).await?;
+            let mut unread = BTreeSet::new();
             for &key in &invoice_keys {
-                self.note_refunds_from(key, id, timestamp_us, deadline).await?;
+                match self.note_refunds_from(key, id, timestamp_us, deadline).await {
+                    Err(WalletError::IndexBeganLater) => _ = unread.insert(key),
+                    outcome => outcome?,
+                }
             }
             let left = self.left_of(id, paid, deadline).await?;
+            if left < paid {
+                // Release 1.2.0 refunded without this, and so left the invoice's key free to refund again.
+                self.move_coins_of(signed.payment(), deadline).await?;
+            }
             let amount = amount.or(Amount::new(left)).filter(|it| it.get() <= left);
             let payee = self.output(owner, amount.ok_or(WalletError::RefundTooLarge { left })?);
             refuse_if_covered(timestamp_us, extent)?;
             if extent.may_lost_payments_return() {
                 return Err(WalletError::JustRestored);
             }
-            if !std::mem::replace(&mut is_taken_over, true) {
-                self.take_over(signed.payment(), &invoice_keys, payee, call, deadline).await?;
-                continue;
+            is_beyond_main_key |= payee.amount.get() > at_main_key;
+            if is_beyond_main_key && taken_over_with.as_ref() != Some(&unread) {
+                self.take_over(signed.payment(), &unread, owner, call, deadline).await?;
+                (taken_over_with, last_answer) = (Some(unread), None);
+                if first_coin.is_none() {
+                    continue;
+                }
             }
             let anchor = self.holdings.books.refund_anchor(first_coin, self.owner());
-            // The index refunds no sale that paid only invoices' keys.
-            let made = match first_coin {
-                Some(_) => self.refund_by_stand_in(id, payee, call, anchor, deadline).await?,
-                None => self.pay_from_anchor(anchor, payee, &reference, deadline).await?,
+            let (mut coins, _) = selection::choose_with(anchor, self.coins(), payee.amount.get().into())?;
+            if self.move_to_main_key(&coins, deadline).await? {
+                continue;
+            }
+            let asked = Some(payee.amount).filter(|_| !is_beyond_main_key);
+            let refund = Refund { sale: id, amount: asked, to: Some(Address(owner)) };
+            let body = match first_coin {
+                // The index refunds no sale that paid only invoices' keys.
+                None => None,
+                Some(_) => match self.body_of_refund(refund, call, deadline).await {
+                    Ok(None) => continue,
+                    Err(error) if is_refusal(&error, "refund_exceeds_sale") => None,
+                    body => body?,
+                },
             };
-            if let Some(refund) = made {
+            if is_beyond_main_key {
+                // Only the same answer twice shows that the main key has refunded nothing since `left` was counted.
+                let answer = body.as_ref().map(Payment::id);
+                if first_coin.is_some() && last_answer.replace(answer) != Some(answer) {
+                    continue;
+                }
+                coins.extend(self.moved_coins_of(signed.payment()));
+            } else if body.is_some() {
+                coins = Vec::from_iter(anchor);
+            } else {
+                is_beyond_main_key = !invoice_keys.is_empty();
+                continue;
+            }
+            if let Some(refund) = self.send_refund(coins, payee, &reference, body).await? {
                 return Ok(refund);
             }
         }
@@ -90,30 +131,57 @@ impl Wallet {
         let index = self.index(deadline).await?;
         let refunds = async {
             match index.refunds(Address(key), sale, timestamp_us).await {
-                Err(IndexError::Refused { code, .. }) if code == "other_owner" => Ok(Vec::new()),
-                refunds => refunds,
+                Err(IndexError::Refused { code, .. }) if code == "other_owner" => Ok(Some(Vec::new())),
+                Err(IndexError::BeganLater) => Ok(None),
+                refunds => refunds.map(Some),
             }
         };
-        for refund in within(deadline, refunds).await? {
+        for refund in within(deadline, refunds).await?.ok_or(WalletError::IndexBeganLater)? {
             self.holdings.note_sent(&refund.reference, refund.id);
         }
         Ok(())
     }
 
-    /// Returns once these keys can make no further refund of the sale. The index says so only when none is under way.
+    async fn move_coins_of(&mut self, sale: &Payment, deadline: Instant) -> Result<bool, WalletError> {
+        let unspent = Vec::from_iter(sale.coins().filter(|it| self.coins().contains(it)));
+        self.move_to_main_key(&unspent, deadline).await
+    }
+
+    /// What receipts have made of the sale's coins. A restore that loses such a receipt gives the sale back to the invoice's key,
+    /// and it then also loses a refund that has spent the coin.
+    fn moved_coins_of(&self, sale: &Payment) -> Vec<Input> {
+        let keys = self.keys().invoice_keys_paid_by(sale, self.asset);
+        let mut moved = Vec::new();
+        for coin in sale.coins().filter(|it| keys.contains(&it.owner)) {
+            let receipts = BTreeSet::from_iter(self.holdings.sent_with(&coin.owner.to_string()));
+            let is_it = |it: &&Input| it.amount == coin.amount && receipts.contains(&it.coin.payment);
+            moved.extend(self.coins().iter().filter(is_it).filter(|it| it.owner == self.owner()));
+        }
+        moved.truncate(MOST_MOVED_COINS);
+        moved
+    }
+
+    /// Returns once the invoices' keys can make no further refund of the sale. The index says so only when none is under way.
+    /// An index from an export cannot list the refunds of the `unread` keys, but it counts them. So those must have all left.
     async fn take_over(
         &mut self,
         sale: &Payment,
-        keys: &BTreeSet<PublicKey>,
-        payee: Output,
+        unread: &BTreeSet<PublicKey>,
+        payee: PublicKey,
         call: u128,
         deadline: Instant,
     ) -> Result<(), WalletError> {
-        let unspent = Vec::from_iter(sale.coins().filter(|it| self.coins().contains(it)));
-        self.move_to_main_key(&unspent, deadline).await?;
-        for &key in keys {
-            match self.ask_for_refund(key, sale.id(), payee, call, deadline).await {
-                Err(WalletError::Transfer(TransferError::Refused { code, .. })) if code == "sale_moved" => {}
+        self.move_coins_of(sale, deadline).await?;
+        for key in self.keys().invoice_keys_paid_by(sale, self.asset) {
+            let amount = Amount::new(if unread.contains(&key) { sale.paid_to(key, self.asset) } else { 1 });
+            let refund = Refund { sale: sale.id(), amount, to: Some(Address(payee)) };
+            match self.ask_for_refund(key, refund, call, deadline).await {
+                Err(error) if is_refusal(&error, "sale_moved") => {}
+                Err(error) if is_refusal(&error, "refund_exceeds_sale") => {
+                    if unread.contains(&key) {
+                        return Err(WalletError::IndexBeganLater);
+                    }
+                }
                 Ok(_) | Err(WalletError::Transfer(TransferError::Refused { .. })) => {
                     return Err(WalletError::SpentAtInvoiceKey);
                 }
@@ -123,28 +191,25 @@ impl Wallet {
         Ok(())
     }
 
-    /// `None` means that it must catch up and decide again.
-    async fn refund_by_stand_in(
+    /// It spends these coins, and stands in for the body if there is one. `None` means that it must catch up and decide again.
+    async fn send_refund(
         &mut self,
-        sale: PaymentId,
+        coins: Vec<Input>,
         payee: Output,
-        call: u128,
-        anchor: Option<Input>,
-        deadline: Instant,
+        reference: &str,
+        body: Option<Payment>,
     ) -> Result<Option<Payment>, WalletError> {
-        let (coins, _) = selection::choose_with(anchor, self.coins(), payee.amount.get().into())?;
-        if self.move_to_main_key(&coins, deadline).await? {
-            return Ok(None);
-        }
-        let Some(body) = self.body_of_refund(sale, payee, call, deadline).await? else { return Ok(None) };
-        let mut inputs = Vec::from_iter(body.inputs());
-        inputs.extend(anchor.filter(|it| !inputs.contains(it)));
+        let mut seen = HashSet::new();
+        let inputs = body.iter().flat_map(|it| it.inputs()).chain(coins).filter(|it| seen.insert(*it));
+        let inputs = Vec::from_iter(inputs);
         let kept = u64::try_from(selection::total(&inputs)).map_err(|_| InvalidPayment::Overflow)?
             - payee.amount.get();
         let change = Amount::new(kept).map(|amount| self.output(self.owner(), amount));
         let draft = Draft::transfer(inputs, [payee].into_iter().chain(change).collect());
+        let draft = Draft { reference: reference.into(), ..draft };
+        let Some(body) = body else { return self.send_decided(draft.mixed()).await };
         let expiry = body.expiry().min(self.client.expiry().await?);
-        match self.sign_and_send(Draft { reference: body.reference().into(), expiry, ..draft }, None).await {
+        match self.sign_and_send(Draft { expiry, ..draft }, None).await {
             Err(WalletError::Expired(_) | WalletError::Lost(_)) => Ok(None),
             outcome => unless_beaten(outcome),
         }
@@ -154,14 +219,12 @@ impl Wallet {
     async fn ask_for_refund(
         &self,
         from: PublicKey,
-        sale: PaymentId,
-        payee: Output,
+        refund: Refund,
         call: u128,
         deadline: Instant,
     ) -> Result<Vec<Body>, WalletError> {
-        let refund = Refund { sale, amount: Some(payee.amount), to: Some(Address(payee.owner)) };
-        let details = Details { asset: self.asset, ..format!("{call:x} {}", payee.amount).into() };
-        let mut order = Order::refund(Address(from), refund, details)?;
+        let key = format!("{call:x} {}", refund.amount.map_or(0, Amount::get));
+        let mut order = Order::refund(Address(from), refund, Details { asset: self.asset, ..key.into() })?;
         let transfers = Transfers::new(self.client.clone(), self.index(deadline).await?);
         match transfers.next_step(&mut order, deadline).await {
             Ok(Step::Sign(bodies)) => Ok(bodies),
@@ -174,20 +237,11 @@ impl Wallet {
     /// `None` if the ledger has changed.
     async fn body_of_refund(
         &mut self,
-        sale: PaymentId,
-        payee: Output,
+        refund: Refund,
         call: u128,
         deadline: Instant,
     ) -> Result<Option<Payment>, WalletError> {
-        let bodies = match self.ask_for_refund(self.owner(), sale, payee, call, deadline).await {
-            Err(WalletError::Transfer(TransferError::Refused { code, .. }))
-                if code == "refund_exceeds_sale" =>
-            {
-                return Ok(None);
-            }
-            bodies => bodies?,
-        };
-        for Body { payment, payees } in bodies {
+        for Body { payment, payees } in self.ask_for_refund(self.owner(), refund, call, deadline).await? {
             // A coin that came after the search can still be received.
             let unseen =
                 Vec::from_iter(payment.inputs().filter(|it| !self.coins().contains(it)).map(|it| it.coin));
@@ -238,6 +292,10 @@ impl Wallet {
         }
         Ok(left)
     }
+}
+
+fn is_refusal(error: &WalletError, wanted: &str) -> bool {
+    matches!(error, WalletError::Transfer(TransferError::Refused { code, .. }) if code == wanted)
 }
 
 /// The ledger lacks a refund whose coin an earlier release's restore has covered, and yet its payee has had the money.

@@ -78,7 +78,8 @@ pub(crate) enum Obstacle {
     KeyReused,
     /// The order has no payees.
     Unused,
-    /// The owner is an invoice's key, whose wallet has moved the sale's coin and now makes its refunds. None is under way.
+    /// The owner is an invoice's key, whose wallet has moved the sale's coin and now makes its refunds. None is under way,
+    /// and the key's earlier ones leave the amount.
     Moved,
     ExceedsSale {
         left: u64,

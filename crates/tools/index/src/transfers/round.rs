@@ -190,15 +190,16 @@ async fn amount_of(
             }
         }
     }
-    if snapshot.is_moved(order.account, id).await? {
-        return Ok(Err(if in_doubt > 0 { Obstacle::Wait(REFUND_UNDER_WAY) } else { Obstacle::Moved }));
-    }
+    let is_moved = snapshot.is_moved(order.account, id).await?;
     Ok(
         match Amount::new(if is_rest { left.min(i64::MAX as u64) } else { order.sum_of(0) })
             .filter(|it| it.get() <= left)
         {
             None => Err(Obstacle::ExceedsSale { left }),
-            Some(it) if it.get() > left.saturating_sub(in_doubt) => Err(Obstacle::Wait(REFUND_UNDER_WAY)),
+            Some(_) if is_moved && in_doubt == 0 => Err(Obstacle::Moved),
+            Some(it) if is_moved || it.get() > left.saturating_sub(in_doubt) => {
+                Err(Obstacle::Wait(REFUND_UNDER_WAY))
+            }
             Some(amount) => Ok(amount),
         },
     )
