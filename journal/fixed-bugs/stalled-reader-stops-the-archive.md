@@ -5,7 +5,7 @@ Subject: The feed
 - **Found by:** an independent tester of limits (a model), in three forms.
 - **Outcome:** Fixed.
 - **Test:** `stalled_readers::the_archive_goes_on` and `stalled_readers::another_reader_of_their_client_goes_on`. Without the fix, each gives up after 90 s.
-- **Cost:** A stalled call now keeps up to eight finished batches, where it kept one and seven unfinished reads. The batch that is being sent counts as one of the eight. Its effect on the feed's speed was not measured.
+- **Cost:** A stalled call now keeps up to eight finished batches, where it kept one and seven unfinished reads. The batch that is being sent counts as one of the eight. [They are now dropped after 2 s.](stalled-readers-kept-their-batches.md) Its effect on the feed's speed was not measured.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 //! Readers of the feed that take no data must delay nobody else.
 
+use std::time::Duration;
+
 use tollgate_client::feed::FeedCursor;
 use tollgate_local::Spec;
 use tollgate_payment::{Draft, MAX_OUTPUTS, PaymentId};
@@ -8,7 +10,7 @@ use tonic::Streaming;
 use tonic::transport::Channel;
 
 use crate::feed::{assert_exactly, mint_to, read_to_now};
-use crate::support::{TestCluster, eventually, to};
+use crate::support::{PATIENCE, TestCluster, eventually, to};
 
 /// One node, whose archive has some wide payments of each of its shards.
 async fn with_history(feed_rate: &str) -> (TestCluster, Vec<PaymentId>) {
@@ -54,4 +56,18 @@ async fn another_reader_of_their_client_goes_on() {
     let (cluster, minted) = with_history("4MiB").await;
     let _stalled = futures::future::join_all((0..6).map(|_| stalled_call(&cluster))).await;
     assert_exactly(&read_to_now(&mut cluster.reader(FeedCursor::default())).await.unwrap(), minted);
+}
+
+#[tokio::test]
+async fn one_that_goes_on_gets_each_payment_once() {
+    let (cluster, minted) = with_history("1TiB").await;
+    let mut call = stalled_call(&cluster).await;
+    // Long enough for the node to drop the batches that it had read ahead.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let mut read = Vec::new();
+    while read.len() < minted.len() {
+        let batch = tokio::time::timeout(PATIENCE, call.message()).await.unwrap().unwrap().unwrap();
+        read.extend(batch.payments.iter().map(|it| (PaymentId(it.id[..].try_into().unwrap()), it.timestamp)));
+    }
+    assert_exactly(&read, minted);
 }

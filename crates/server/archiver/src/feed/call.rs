@@ -2,15 +2,17 @@
 //!
 //! A read holds, or queues for, things that the whole node shares: a store's threads, its pace, and the client's turn. So a
 //! read that has begun is polled to its end, also while the call waits for its reader. What waits for the reader holds only
-//! one of the call's own permits.
+//! one of the call's own permits, and its batch until the reader stalls.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
-use tokio::sync::{Semaphore, mpsc};
+use futures::{Stream, StreamExt};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::time::sleep;
 use tollgate_archive::{Archive, Epoch, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedPlace, FeedRequest};
 use tollgate_topology::{ClientId, IdRange};
@@ -22,6 +24,11 @@ use super::stream::{ServedFeedCall, StreamReader};
 
 /// A reader gives up on a message that takes 3 s, so each must cross a narrow link well within that.
 const MESSAGE_BYTES: usize = 32 << 10;
+/// A reader that takes no message for this long has stalled, and no batches are kept for it.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// One that has lost its batch must be made again.
+type FinishedRead<'a> = Result<(StreamReader<'a>, Option<FeedBatch>, SemaphorePermit<'a>), FeedError>;
 
 /// The task ends when the stream is dropped.
 pub fn start_call(
@@ -77,7 +84,7 @@ async fn serve(
         }
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
-            open.map(|place| StreamReader::new(&call, *place).next()).collect();
+            open.map(|place| read_next(StreamReader::new(&call, *place))).collect();
         let mut finished = VecDeque::new();
         loop {
             if finished.is_empty() {
@@ -85,19 +92,15 @@ async fn serve(
             }
             let Some(read) = finished.pop_front() else { break };
             let (reader, batch, _permit) = read?;
+            let Some(batch) = batch else {
+                streams.push(read_next(reader));
+                continue;
+            };
             cursor.apply(&batch)?;
-            streams.extend(reader.successors(&batch).into_iter().map(StreamReader::next));
-            let mut sending = pin!(async {
-                for piece in batch.into_pieces(MESSAGE_BYTES) {
-                    _ = sender.send(Ok(piece)).await;
-                }
-            });
-            loop {
-                tokio::select! {
-                    biased;
-                    () = &mut sending => break,
-                    Some(read) = streams.next() => finished.push_back(read),
-                }
+            streams.extend(reader.successors(&batch).into_iter().map(read_next));
+            for piece in batch.into_pieces(MESSAGE_BYTES) {
+                let sending = async { _ = sender.send(Ok(piece)).await };
+                read_during(sending, STALLED_AFTER, &mut streams, &mut finished, forget_batch).await;
             }
         }
         let batch = match next_epoch {
@@ -111,6 +114,41 @@ async fn serve(
         };
         cursor.apply(&batch)?;
         _ = sender.send(Ok(batch)).await;
+    }
+}
+
+async fn read_next(reader: StreamReader<'_>) -> FinishedRead<'_> {
+    let (reader, batch, permit) = reader.next().await?;
+    Ok((reader, Some(batch), permit))
+}
+
+/// The read keeps its permit, so that no other begins in its place.
+fn forget_batch(read: &mut FinishedRead<'_>) {
+    if let Ok((reader, batch, _)) = read {
+        *batch = None;
+        reader.rewind();
+    }
+}
+
+/// Collects the reads that finish until `sending` ends. If that takes longer than `patience`, it has each of them `shed` its memory.
+async fn read_during<R>(
+    sending: impl Future<Output = ()>,
+    patience: Duration,
+    reads: &mut (impl Stream<Item = R> + Unpin),
+    finished: &mut VecDeque<R>,
+    shed: impl Fn(&mut R),
+) {
+    let (mut sending, mut stall, mut has_stalled) = (pin!(sending), pin!(sleep(patience)), false);
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut sending => return,
+            Some(read) = reads.next() => finished.push_back(read),
+            () = &mut stall, if !has_stalled => has_stalled = true,
+        }
+        if has_stalled {
+            finished.iter_mut().for_each(&shed);
+        }
     }
 }
 
@@ -171,4 +209,17 @@ fn next_epoch<'a>(feed: &'a Feed, cursor: &FeedCursor) -> Result<Option<&'a Epoc
 fn any_store(feed: &Feed) -> Result<&Archive, FeedError> {
     let unavailable = || FeedError::Unavailable("this node has not reached the archive yet".into());
     feed.archiver.archive.stores.any().ok_or_else(unavailable)
+}
+
+#[tokio::test]
+async fn batches_are_kept_only_for_a_reader_that_has_not_stalled() {
+    for (patience, kept) in [(Duration::from_secs(3600), Some(())), (Duration::ZERO, None)] {
+        let (mut reads, mut finished) = (futures::stream::iter([Some(())]), VecDeque::from([Some(())]));
+        let sending = async {
+            sleep(Duration::from_millis(20)).await;
+            tokio::task::yield_now().await;
+        };
+        read_during(sending, patience, &mut reads, &mut finished, |read| *read = None).await;
+        assert_eq!(finished, [kept; 2]);
+    }
 }

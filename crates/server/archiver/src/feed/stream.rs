@@ -96,6 +96,11 @@ impl<'a> StreamReader<'a> {
         }
     }
 
+    /// Forgets the last read, and so goes on from its place as a new call would.
+    pub fn rewind(&mut self) {
+        *self = Self::new(self.call, self.place);
+    }
+
     /// The readers of the places that this one's batch leads to.
     pub fn successors(self, batch: &FeedBatch) -> Vec<Self> {
         let open = batch.places().iter().filter(|place| !place.is_ended);
