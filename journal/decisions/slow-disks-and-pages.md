@@ -3,7 +3,7 @@
 Subject: Disks and memory
 
 - **Decision:** A node with over 64 MiB of pages waiting drops new entries and hands over its shards. A shard answers `overloaded` only while every majority has a node with over 32 MiB.
-- **Status:** It stands.
+- **Status:** It stands, though [a shard that comes to need such a node waits for it](../open-bugs/needed-replica-waits-for-its-pages.md).
 - **Key figure:** With one slow disk of three, no payment was told `ledger_full`, and the slowest took 1.2 s at any node. On 1.2.0 they took 5.2 s.
 - **What lost:** Letting the slow node's lane wait for its disk.
 

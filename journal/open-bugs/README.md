@@ -48,6 +48,7 @@
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [With a million frozen owners, a burst of wide orders stops all payments](many-orders-stop-payments.md)
 - [`move-archive` refuses if a note's ledger ID is damaged in both stores](move-refuses-a-damaged-note.md)
+- [A shard that needs a replica with a slow disk waits until that has written the pages that it missed](needed-replica-waits-for-its-pages.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [An annex from an earlier outage stops a shard for the whole catch-up](old-annex-stops-a-shard.md)
 - [A replica on an old disk may need the archive to catch up](old-disk-needs-the-archive.md)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
+use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId, OwnSlowness};
 
@@ -174,5 +175,30 @@ fn a_node_whose_disk_is_choked_with_pages_hands_over_and_only_falls_behind() {
         drive.borrow_mut().is_choked = false;
         let applied = script.applied(SHARD);
         script.wait_for("it to catch up", |_| drive.borrow().durable_index(SHARD) >= applied);
+    });
+}
+
+#[test]
+fn a_replica_whose_disk_is_choked_with_pages_carries_its_shard_when_another_dies() {
+    let play = |script: &mut AttackScript| {
+        let [leader, choked, dead] = script.members();
+        script.world.archive.down_until = Duration::MAX;
+        (0..5).for_each(|_| _ = script.pay(leader));
+        script.wait(Duration::from_secs(1));
+        let drive = script.world.servers[script.server(choked)].drive.clone();
+        drive.borrow_mut().is_choked = true;
+        (0..5).for_each(|_| _ = script.pay(leader));
+
+        script.crash(dead);
+        let mint = script.new_mint();
+        for _ in 0..10 {
+            script.ask(leader, ClientRequest::Submit(mint.clone()));
+            script.wait(Duration::from_secs(1));
+        }
+        assert!(script.is_accepted(mint.id()), "the shard waits for a disk's pages");
+        drive.borrow_mut().is_choked = false;
+    };
+    known_bug("needed-replica-waits-for-its-pages", "the shard waits for a disk's pages", || {
+        run_with(0, |mix| mix.tuning.ledger.spool.page_bytes = 200, play);
     });
 }
