@@ -8,6 +8,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 | --- | --- |
 | A torn write whose one block of proof is damaged too counts as damage, so its replica is fetched again. | [entry](decisions/disk-stalls.md) |
 | On a full disk, a start that needs a new file for its log stops. | [entry](decisions/breaking-the-log-and-rebuild.md) |
+| Below a small reserve, a checkpoint that is due for its log or its horizon may write more pages than the disk has room for. | [entry](fixed-bugs/full-disk-filled-itself.md) |
 | The scenario `old-ledger` fails on a starved machine, and so does the test of the archive's bill. | [entry](decisions/old-ledger-when-starved.md) |
 | On too few cores, a backlog was still unanswered a minute after the load. A later run of `validator-crash` on crowded cores did not show it. | [entry](decisions/checking-every-promise.md#scenarios) |
 | A call of the feed fails, and must be repeated, if a store dies in the middle of a segment that the other store has in another build's encoding. | [entry](fixed-bugs/stale-index-after-a-repair.md) |

@@ -126,6 +126,7 @@
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [A disk below its reserve filled itself with checkpoints, and every node stopped](full-disk-filled-itself.md)
 - [Disks that an outage had filled stayed full, and all payments stayed refused](full-disk-outlasts-an-outage.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
 - [Huge pages filled a small node after its hoarder had been stopped](huge-pages-fill-a-node.md)
@@ -507,6 +508,7 @@
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [A reader of the feed that stopped reading stopped the archive, and then all payments](stalled-reader-stops-the-archive.md)
+- [Stalled readers of the feed took a node past its memory limit](stalled-readers-kept-their-batches.md)
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [`feed --since 10min` left out payments after an outage](time-ago-by-the-clock.md)
 - [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)

@@ -22,7 +22,7 @@ A node below its reserve frees what it can.
 
 - A checkpoint is due if it frees anything: an archived page, a step of history, or 256 KiB of log. The largest gain goes first, at full speed.
 - The log before the last checkpoint is dropped with no new checkpoint. A leader keeps it only for a member that is close behind, or without which it cannot commit.
-- A checkpoint that would take over half of the free disk is not begun for this reason, since a write that fails stops the node.
+- A checkpoint that would take over half of the free disk is not begun for this reason, since a write that fails stops the node. [That was not enough.](full-disk-filled-itself.md)
 
 Archived pages also count towards the lane's sum now, so that twelve shards cannot keep 192 MiB each on a disk that is not yet full. An abandoned checkpoint used to lose the count of the pages that it would have freed.
 

@@ -65,7 +65,7 @@ impl Watch {
                 bytes_per_checkpoint_byte: 1 + besides,
                 other_bytes_per_replica,
             };
-            self.lanes.set_disk(usage, is_too_slow, snapshot_room);
+            self.lanes.set_disk(usage, is_too_slow, snapshot_room, &replicas);
             let mut alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
             if is_too_slow {
                 let message = raise_slow_disk(&mut alarms, self.id, &self.name);

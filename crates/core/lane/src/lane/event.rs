@@ -51,10 +51,10 @@ pub enum LaneEvent {
     /// The memory use of the whole node, not of this lane alone.
     Memory(MemoryUsage),
     /// No shard may grow on a disk that is nearly full, and none be copied to it. This lane's snapshots may write `snapshot_room`
-    /// bytes until it is next told.
+    /// bytes until it is next told, and its checkpoints that make room `checkpoint_room`.
     DiskSpace {
         is_full: bool,
-        free_bytes: u64,
+        checkpoint_room: u64,
         snapshot_room: Option<u64>,
     },
     /// Whether the disk cannot take the pages of the spools quickly enough.
@@ -115,9 +115,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             }
             LaneEvent::CursorFound(found) => self.outbox.extend(self.comparisons.finish(found.0, found.1)),
             LaneEvent::Memory(memory) => self.quotas.set_memory(memory),
-            LaneEvent::DiskSpace { is_full, free_bytes, snapshot_room } => {
+            LaneEvent::DiskSpace { is_full, checkpoint_room, snapshot_room } => {
                 self.spools.set_disk_full(is_full);
-                self.host.set_disk_full(is_full, free_bytes, snapshot_room);
+                self.host.set_disk_full(is_full, checkpoint_room, snapshot_room);
             }
             LaneEvent::DiskSlow(is_slow) => self.spools.set_disk_slow(is_slow),
             LaneEvent::Slowness(slowness) => self.slowness = Some(slowness),

@@ -87,14 +87,15 @@ impl NodeCondition {
 #[derive(Default)]
 pub(crate) struct DiskRoom {
     is_full: bool,
-    free_bytes: u64,
+    /// What checkpoints that make room may write. The other lanes have shares of their own.
+    checkpoint_bytes: u64,
     /// While this is unknown, snapshots may write nothing below the reserve.
     snapshot_bytes: Option<u64>,
 }
 
 impl DiskRoom {
-    pub fn new(is_full: bool, free_bytes: u64, snapshot_bytes: Option<u64>) -> Self {
-        Self { is_full, free_bytes, snapshot_bytes }
+    pub fn new(is_full: bool, checkpoint_bytes: u64, snapshot_bytes: Option<u64>) -> Self {
+        Self { is_full, checkpoint_bytes, snapshot_bytes }
     }
 
     /// Whether the disk is below its reserve.
@@ -104,7 +105,11 @@ impl DiskRoom {
 
     /// Whether a checkpoint of this size should be written only to make room. One that filled the disk would stop the node.
     pub fn calls_for_checkpoint(&self, bytes: u64) -> bool {
-        self.is_full && bytes <= self.free_bytes / 2
+        self.is_full && bytes <= self.checkpoint_bytes
+    }
+
+    pub fn take_for_checkpoint(&mut self, bytes: u64) {
+        self.checkpoint_bytes = self.checkpoint_bytes.saturating_sub(bytes);
     }
 
     /// How many more bytes snapshots may write.
@@ -126,8 +131,12 @@ fn a_short_delay_is_made_up_and_a_pause_is_only_counted() {
 
 #[test]
 fn only_a_full_disk_calls_for_a_checkpoint_and_only_for_one_that_fits() {
-    let calls = |(is_full, bytes)| DiskRoom::new(is_full, 100, None).calls_for_checkpoint(bytes);
+    let calls = |(is_full, bytes)| DiskRoom::new(is_full, 50, None).calls_for_checkpoint(bytes);
     assert_eq!([(false, 10), (true, 10), (true, 90)].map(calls), [false, true, false]);
+
+    let mut room = DiskRoom::new(true, 50, None);
+    room.take_for_checkpoint(30);
+    assert_eq!([20, 30].map(|bytes| room.calls_for_checkpoint(bytes)), [true, false]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Writing the state to disk, one piece at a time between entries, so that the log can be truncated.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Ordering, sync::Arc, time::Duration};
 
 use rand::RngExt;
 use tollgate_probe::{Bug, planted, reached};
@@ -110,9 +110,12 @@ impl<D: Disk> Checkpoints<D> {
         let (machine, freed_bytes) = (&state.machine, state.freeable_bytes() as f64);
         let horizon_lag_s = machine.horizon().0.saturating_sub(state.restart_horizon.0);
         // The shards of a full disk refuse payments, so nothing else would make a checkpoint due. The one that frees the most goes first.
-        let frees_room = machine.obsolete_page_bytes() > 0
-            || horizon_lag_s > 0
-            || state.log_bytes >= LEAST_FREED_LOG_BYTES;
+        // Pages that it writes stay until they are archived. Only pages make up for them, since the log's files are shared, and may stay too.
+        let frees_room = match machine.obsolete_page_bytes().cmp(&machine.unwritten_page_bytes()) {
+            Ordering::Greater => true,
+            Ordering::Equal => horizon_lag_s > 0 || state.log_bytes >= LEAST_FREED_LOG_BYTES,
+            Ordering::Less => false,
+        };
         if frees_room && room.calls_for_checkpoint(machine.size_bytes() + machine.unwritten_page_bytes()) {
             return OVERDUE + freed_bytes;
         }
@@ -129,8 +132,9 @@ impl<D: Disk> Checkpoints<D> {
         now: Now,
         draws: &mut Draws,
         state: &mut AppliedState<M>,
-        room: &DiskRoom,
+        room: &mut DiskRoom,
     ) {
+        room.take_for_checkpoint(state.machine.size_bytes() + state.machine.unwritten_page_bytes());
         let header = state.header();
         self.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();

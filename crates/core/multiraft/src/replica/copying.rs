@@ -68,7 +68,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state().map_or(0, |state| state.machine.unwritten_page_bytes())
     }
 
-    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws, room: &DiskRoom) {
+    pub fn begin_capture(&mut self, now: Now, draws: &mut Draws, room: &mut DiskRoom) {
         assert!(
             !self.fetcher.is_fetching() && !self.is_capturing(),
             "a replica writes one checkpoint at a time"

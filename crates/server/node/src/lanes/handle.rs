@@ -20,6 +20,9 @@ use tollgate_witness_rules::{LastResort, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
 
+/// A lane counts as having so many more coins, for what else its checkpoints hold.
+const SPARE_COINS: u64 = 100_000;
+
 /// A handle on every lane's mailbox. Input for a lane that is still loading its replicas waits there.
 #[derive(Clone)]
 pub struct Lanes(pub(super) Arc<[Mailbox]>);
@@ -83,12 +86,16 @@ impl Lanes {
         self.tell_all(|| LaneEvent::Traffic(Box::new(traffic)));
     }
 
-    pub fn set_disk(&self, usage: DiskUsage, is_slow: bool, snapshot_room: u64) {
+    pub fn set_disk(&self, usage: DiskUsage, is_slow: bool, snapshot_room: u64, replicas: &[ReplicaStats]) {
         self.tell_all(|| LaneEvent::DiskUsage(usage));
         self.tell_all(|| LaneEvent::DiskSlow(is_slow));
         let is_full = usage.free_bytes < usage.reserve_bytes;
         let snapshot_room = Some(snapshot_room / self.0.len() as u64);
-        self.tell_all(|| LaneEvent::DiskSpace { is_full, free_bytes: usage.free_bytes, snapshot_room });
+        let mut coins = vec![0; self.count()];
+        replicas.iter().for_each(|it| coins[self.index_of(it.status.group.lane_key())] += it.coins);
+        for (mailbox, checkpoint_room) in self.0.iter().zip(checkpoint_rooms(usage.free_bytes, &coins)) {
+            mailbox.tell(LaneEvent::DiskSpace { is_full, checkpoint_room, snapshot_room });
+        }
     }
 
     pub fn set_slowness(&self, slowness: OwnSlowness) {
@@ -259,4 +266,16 @@ impl ArchivingLanes for Lanes {
     fn set_unfit_to_lead(&self, is_unfit: bool) {
         self.tell_all(|| LaneEvent::UnfitToLead(is_unfit));
     }
+}
+
+/// Shares half of the free disk among the lanes by their coins, since all may write a checkpoint at once.
+fn checkpoint_rooms(free_bytes: u64, coins: &[u64]) -> impl Iterator<Item = u64> {
+    let weights = coins.iter().map(|coins| u128::from(coins + SPARE_COINS));
+    let total: u128 = weights.clone().sum();
+    weights.map(move |weight| (u128::from(free_bytes / 2) * weight / total) as u64)
+}
+
+#[test]
+fn the_checkpoints_of_all_lanes_fit_together_and_a_large_lane_gets_more() {
+    assert_eq!(Vec::from_iter(checkpoint_rooms(200, &[0, 7 * SPARE_COINS, 0])), [10, 80, 10]);
 }

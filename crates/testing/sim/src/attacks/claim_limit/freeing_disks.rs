@@ -64,6 +64,33 @@ fn the_pages_of_an_outage_are_freed_once_they_are_archived() {
 }
 
 #[test]
+fn payments_that_wait_in_memory_are_not_written_to_a_full_disk() {
+    let tune = |mix: &mut Mix| {
+        checkpoint_seldom(mix);
+        mix.tuning.ledger.spool.memory_bytes = 1 << 30;
+    };
+    let play = |script: &mut AttackScript| {
+        let members @ [leader, ..] = script.members::<3>();
+        script.world.archive.down_until = Duration::MAX;
+        // A log of this length is worth a checkpoint by itself.
+        while entries(script, leader) < 2100 {
+            script.pay(leader);
+        }
+        let first = members.map(|node| checkpoint(script, node));
+        let written = members.map(|node| pages(script, node));
+        members.into_iter().for_each(|node| fill_disk(script, node));
+        script.wait(FREED_WITHIN);
+        assert_eq!(members.map(|node| pages(script, node)), written, "it has filled its disk further");
+
+        script.world.archive.down_until = Duration::ZERO;
+        script.wait_for("the checkpoints that free the logs", |script| {
+            members.iter().zip(first).all(|(&node, first)| checkpoint(script, node) != first)
+        });
+    };
+    (0..2).for_each(|seed| run_with(seed, tune, play));
+}
+
+#[test]
 fn the_log_that_was_kept_for_a_dead_member_is_freed() {
     let tune = |mix: &mut Mix| {
         checkpoint_seldom(mix);
