@@ -276,11 +276,7 @@ impl Tollgate for Grpc {
             Action::Read => LockerCall::Read { marks, waits_for_all },
             Action::Append => LockerCall::Append { marks, value: asked.value.clone(), waits_for_all },
         };
-        let former = Some(&*asked.former_token).filter(|it| !it.is_empty());
-        if former.is_some() && asked.action() != Action::Read {
-            return Err(Status::invalid_argument("a former token's log can only be read"));
-        }
-        or_retry(self.service.use_locker(former.or(token), call).await)
+        or_retry(self.service.use_locker(token, call).await)
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

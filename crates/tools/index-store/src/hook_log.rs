@@ -32,12 +32,6 @@ impl LogCursor {
     pub fn marks(&self) -> impl Iterator<Item = &Vec<u8>> {
         self.of_all.union(&self.latest)
     }
-
-    /// Where the pages that so many stores have given for this cursor end.
-    pub fn after(&self, pages: &[LogPage], reach: Reach) -> Self {
-        let latest = BTreeSet::from_iter(pages.iter().map(|it| it.end.clone()));
-        Self { of_all: if reach == Reach::All { &latest } else { &self.of_all }.clone(), latest }
-    }
 }
 
 /// What one store has given for a cursor.
@@ -96,7 +90,9 @@ impl Database {
         for id in changed {
             records.refresh(id, false).await?;
         }
-        let to = from.after(pages, reach);
+        let latest = BTreeSet::from_iter(pages.iter().map(|it| it.end.clone()));
+        let to =
+            LogCursor { of_all: if reach == Reach::All { &latest } else { &from.of_all }.clone(), latest };
         let is_end = !pages.iter().any(|it| it.has_more);
         let sql = "UPDATE hook_log SET place = $1, stamp = {greatest}(stamp + $3, $2) RETURNING stamp";
         let stamp = records
@@ -113,17 +109,6 @@ impl Database {
         let rows = look.run(sql, row![most]).await?;
         look.commit().await?;
         rows.iter().map(|it| Ok((it[0].decode()?, reach_in(&it[1])))).collect()
-    }
-
-    /// Takes its own owners' records among some from another log.
-    pub async fn take_unpublished(&self, others: &[Record]) -> Result<()> {
-        let mut records = self.records(Access::Write).await?;
-        for record in others {
-            if records.is_own(&record.hook.owner) && records.add(record, Reach::None).await? {
-                records.refresh(record.hook.id, false).await?;
-            }
-        }
-        records.transaction.commit().await
     }
 
     /// Every store has taken these. One that a store has since been seen to lose is left to be appended again.

@@ -78,7 +78,7 @@ pub async fn run(
         databases,
         first_looks: vec![OnceCell::new(); locations.len()],
         readers,
-        log: Log::new(client.clone(), endpoints[0].token(), settings.former_token()?, locations.len()),
+        log: Log::new(client.clone(), endpoints[0].token(), locations.len()),
         endpoints,
         clock: Clock::new(client.clone()),
         client,

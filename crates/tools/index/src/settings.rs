@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ipnet::IpNet;
 use tollgate_index_store::FILES_IN_FOLDER;
 
@@ -48,22 +48,9 @@ pub struct Settings {
     /// Private networks to which webhooks may go, such as 10.1.0.0/16
     #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
     pub(crate) allow_webhooks_to: Vec<IpNet>,
-    /// The token that the index had before, such as before a restore. Its log of webhooks is read too
-    #[arg(long, value_name = "FILE")]
-    former_token_file: Option<PathBuf>,
 }
 
 impl Settings {
-    pub(crate) fn former_token(&self) -> Result<Option<String>> {
-        let Some(path) = &self.former_token_file else { return Ok(None) };
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        // An editor may have added a byte order mark.
-        let token = text.trim_start_matches('\u{feff}').trim();
-        ensure!(!token.is_empty(), "{} has no token", path.display());
-        Ok(Some(token.into()))
-    }
-
     /// Each database's file or URL. It makes the folders.
     pub(crate) fn locations(&self) -> Result<Vec<String>> {
         let mut locations = Vec::new();

@@ -44,7 +44,7 @@ fn block_lockers(cluster: &TestCluster) -> Vec<PathBuf> {
 }
 
 /// Until the SQLite file knows that every store has so many records.
-pub async fn wait_for_all_stores(disk: &Disk, records: usize) {
+async fn wait_for_all_stores(disk: &Disk, records: usize) {
     let have_them = format!(
         "CREATE TEMP TABLE done (records CHECK (records = {records}));
         INSERT INTO done SELECT count(*) FROM records WHERE reach = 2"

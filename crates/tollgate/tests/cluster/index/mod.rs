@@ -3,7 +3,7 @@
 mod access;
 mod assets;
 mod backups;
-pub mod copies;
+mod copies;
 pub mod earlier_keys;
 mod hook_faults;
 mod listener;

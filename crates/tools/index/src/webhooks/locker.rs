@@ -19,7 +19,6 @@ pub(super) const RECORDS_PER_ENTRY: usize = 16;
 /// A page of a listing has so many, unless it is the last.
 const KEYS_AT_ONCE: usize = 1_000;
 const COPIES_AT_ONCE: usize = 8;
-const IMPORT_AT_ONCE: usize = 256;
 /// It outlasts a node's wait for a slow store.
 const PATIENCE: Duration = Duration::from_secs(21);
 
@@ -30,44 +29,13 @@ pub(super) struct Locker {
     client: Client,
     key: LessSafeKey,
     waits_for_all: bool,
-    /// Empty for the locker of the client's own token.
-    former_token: String,
 }
 
 impl Locker {
     pub fn new(client: Client, token: &str) -> Self {
         let key = hmac::sign(&hmac::Key::new(HMAC_SHA256, b"tollgate index hooks 1 seal"), token.as_bytes());
         let key = UnboundKey::new(&CHACHA20_POLY1305, key.as_ref()).expect("both have 32 bytes");
-        Self { client, key: LessSafeKey::new(key), waits_for_all: false, former_token: String::new() }
-    }
-
-    /// The locker of a token that the index had before. It can only be read.
-    pub fn former(client: Client, token: String) -> Self {
-        let locker = Self::new(client, &token);
-        Self { former_token: token, ..locker }
-    }
-
-    /// Gives the database the records of the whole log, and says from how many stores.
-    pub async fn import_log(&self, database: &Database) -> Result<Reach> {
-        let (mut cursor, mut records) = (LogCursor::default(), BTreeMap::new());
-        let reach = loop {
-            let (pages, reach) = self.read(&cursor).await?;
-            cursor = cursor.after(&pages, reach);
-            let is_end = !pages.iter().any(|it| it.has_more);
-            records
-                .extend(pages.into_iter().flat_map(|it| it.records).map(|it| ((it.version, it.hook.id), it)));
-            if is_end {
-                break reach;
-            }
-        };
-        if records.is_empty() {
-            tracing::warn!("the former token has no log of webhooks in the stores that answer");
-        }
-        // The latest come first, so that no removed hook exists for a while.
-        for some in Vec::from_iter(records.into_values().rev()).chunks(IMPORT_AT_ONCE) {
-            database.take_unpublished(some).await?;
-        }
-        Ok(reach)
+        Self { client, key: LessSafeKey::new(key), waits_for_all: false }
     }
 
     /// Its reads and appends wait for a slow store too.
@@ -147,7 +115,6 @@ impl Locker {
             action: action.into(),
             marks,
             waits_for_all: self.waits_for_all,
-            former_token: self.former_token.clone(),
             ..LockerRequest::default()
         }
     }

@@ -24,7 +24,6 @@ const MEND_EVERY: Duration = Duration::from_secs(60);
 pub(crate) struct Log {
     locker: Locker,
     patient: Locker,
-    former: Option<Locker>,
     /// One for each database.
     followers: Vec<Follower>,
     /// Requests that wait for the same turn share an entry.
@@ -34,8 +33,7 @@ pub(crate) struct Log {
 
 #[derive(Default)]
 struct Follower {
-    /// It guards how many stores have given the former token's log, and when the last did.
-    turn: Mutex<Option<(Reach, Instant)>>,
+    turn: Mutex<()>,
     last: parking_lot::Mutex<Option<Followed>>,
 }
 
@@ -48,9 +46,8 @@ pub(crate) struct Followed {
 }
 
 impl Log {
-    pub fn new(client: Client, token: Option<&str>, former_token: Option<String>, databases: usize) -> Self {
+    pub fn new(client: Client, token: Option<&str>, databases: usize) -> Self {
         Self {
-            former: former_token.map(|it| Locker::former(client.clone(), it)),
             locker: Locker::new(client.clone(), token.unwrap_or_default()),
             patient: Locker::new(client, token.unwrap_or_default()).patient(),
             followers: (0..databases).map(|_| Follower::default()).collect(),
@@ -66,13 +63,9 @@ impl Log {
     /// Gives the database every record that an answering store had at the call. Calls at the same time share the work.
     pub async fn follow(&self, number: usize, database: &Database) -> Result<Followed> {
         let (called, follower) = (Instant::now(), &self.followers[number]);
-        let mut imported = follower.turn.lock().await;
+        let _turn = follower.turn.lock().await;
         if let Some(last) = self.last_followed(number).filter(|it| it.began >= called) {
             return Ok(last);
-        }
-        let is_due = imported.is_none_or(|(reach, at)| reach < Reach::All && at.elapsed() >= MEND_EVERY);
-        if let Some(former) = self.former.as_ref().filter(|_| is_due) {
-            *imported = Some((former.import_log(database).await?, Instant::now()));
         }
         let began = Instant::now();
         let (stamp, reach) = self.read_to_end(number, database).await?;
