@@ -107,6 +107,28 @@ async fn the_index_reads_nothing_more_from_a_server_that_it_has_left_when_that_w
     assert!(balances.unwrap().iter().all(|it| it["balance"] == "7"));
 }
 
+/// The other host may be an old primary.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_index_stays_with_a_server_that_refuses_a_login() {
+    let (cluster, used, other) = tokio::join!(small_cluster(), Postgres::new(&[]), Postgres::new(&[]));
+    let (used, other) = (used.unwrap(), other.unwrap());
+    other.signal(Signal::STOP);
+    let url = format!("{}&{}", used.url(), other.url().split_once('?').unwrap().1);
+    let index = index_on(&cluster, 0, &[url], &[]);
+    assert_eq!(balance(&index, cluster.alice.public()).await, 0);
+    other.signal(Signal::CONT);
+    let refuse_logins = "DO $$ BEGIN
+            EXECUTE format('COPY (SELECT %L) TO %L', 'local all all reject', current_setting('hba_file'));
+        END $$;
+        SELECT pg_reload_conf();
+        SELECT pg_sleep(1);
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tollgate index'";
+    used.run(refuse_logins).unwrap();
+    // The other server has no tables.
+    let outcome = async || ["does not exist", "pg_hba.conf"].into_iter().find(|it| index.log().contains(it));
+    assert_eq!(eventually("a login", outcome).await, "pg_hba.conf");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_database_that_is_far_behind_takes_no_other_back() {
     let (cluster, sound, empty) =

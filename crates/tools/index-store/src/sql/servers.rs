@@ -160,6 +160,12 @@ impl Servers {
                 }
                 // A frozen server that wakes ends the logins that were waiting for it.
                 Ok(_) => error = anyhow!("the host was passed over meanwhile"),
+                // A server that refuses a login is alive, and the next host may be the primary that it has replaced.
+                Err(cause)
+                    if is_refusal(&cause) && self.in_use.lock().is_some_and(|it| it.host == number) =>
+                {
+                    return Err(cause);
+                }
                 Err(cause) => error = cause,
             }
             // The caller may give up before the next host has answered.
