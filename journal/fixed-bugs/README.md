@@ -470,12 +470,14 @@
 - [After a start from a backup and a restore, the index kept lost payments](reader-keeps-what-a-backup-lacked.md)
 - [A wallet's receipt passed for a sale, so one sale was refunded twice](receipt-passed-for-a-sale.md)
 - [A database that had gone back refused a key whose body could still be accepted](refusal-beside-a-live-body.md)
+- [One refused login sent the index back to the old primary](refused-login-led-to-the-old-primary.md)
 - [While the archive was down, one database's restart could stop the whole index](rejoining-database-needed-the-archive.md)
 - [A removed webhook was sent payments again](removed-webhook-came-back.md)
 - [A database that was down when `--readers` changed ended the index when it returned](returning-database-ended-the-index.md)
 - [A silent database stalled the owners of the others](slow-database-stalled-the-others.md)
 - [Beside a store that hung, a slow listing never brought webhooks back](slow-listing-beside-a-hung-store.md)
 - [A slow store never got a webhook's record](slow-store-got-no-webhooks.md)
+- [A slow store's log of webhooks was read in part, in vain, or not at all](slow-store-was-read-in-part.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [A payout began without the money, and four other faults of transfers](transfers-under-test.md)
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)

@@ -88,6 +88,7 @@
 - [Several smaller faults are known from reading](smaller-faults.md)
 - [A snapshot of a large shard can take a node past its memory limit](snapshot-passes-the-memory-limit.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
+- [A removed webhook can return if a store fails in the middle of its log](store-fails-amid-its-log.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [After a minute, the planner splits a busy sweep's slot, and the chain slows to a few hundred links a second for good](sweep-chain-is-cut.md)
 - [The target for speed is missed](target-is-missed.md)

@@ -32,6 +32,16 @@ impl LogCursor {
     pub fn marks(&self) -> impl Iterator<Item = &Vec<u8>> {
         self.of_all.union(&self.latest)
     }
+
+    /// Where the last read that reached every store has left it.
+    pub fn of_all_stores(&self) -> Self {
+        Self { of_all: self.of_all.clone(), latest: self.of_all.clone() }
+    }
+
+    pub fn after(&self, pages: &[LogPage], reach: Reach) -> Self {
+        let latest = BTreeSet::from_iter(pages.iter().map(|it| it.end.clone()));
+        Self { of_all: if reach == Reach::All { &latest } else { &self.of_all }.clone(), latest }
+    }
 }
 
 /// What one store has given for a cursor.
@@ -68,31 +78,8 @@ impl Database {
         if cursor_in(&records.transaction.run("SELECT place FROM hook_log", row![]).await?[0][0])? != *from {
             return records.transaction.commit().await.map(|()| None);
         }
-        if pages.iter().any(|it| it.is_unknown) {
-            records.transaction.script("UPDATE records SET reach = 0 WHERE reach > 0").await?;
-        }
-        let mut seen = BTreeMap::<_, (&Record, BTreeSet<usize>)>::new();
-        for (store, record) in
-            pages.iter().enumerate().flat_map(|(n, it)| it.records.iter().map(move |it| (n, it)))
-        {
-            seen.entry((record.hook.id, record.version)).or_insert((record, BTreeSet::new())).1.insert(store);
-        }
-        let (mut changed, mut reaches) = (BTreeSet::new(), Vec::new());
-        for ((id, version), (record, stores)) in seen {
-            let reach = if stores.len() == pages.len() { reach } else { Reach::Some };
-            if records.is_own(&record.hook.owner) && records.add(record, reach).await? {
-                changed.insert(id);
-            }
-            reaches.push(row![&id[..], version, reach as u32]);
-        }
-        let sql = "UPDATE records SET reach = $3 WHERE id = $1 AND version = $2 AND reach < $3";
-        records.transaction.run_each(sql, &reaches).await?;
-        for id in changed {
-            records.refresh(id, false).await?;
-        }
-        let latest = BTreeSet::from_iter(pages.iter().map(|it| it.end.clone()));
-        let to =
-            LogCursor { of_all: if reach == Reach::All { &latest } else { &from.of_all }.clone(), latest };
+        add_pages(&mut records, pages, reach).await?;
+        let to = from.after(pages, reach);
         let is_end = !pages.iter().any(|it| it.has_more);
         let sql = "UPDATE hook_log SET place = $1, stamp = {greatest}(stamp + $3, $2) RETURNING stamp";
         let stamp = records
@@ -100,6 +87,25 @@ impl Database {
             .run(sql, row![Value::encode(&to), now_us * u64::from(is_end), u32::from(is_end)])
             .await?;
         records.transaction.commit().await.map(|()| is_end.then(|| stamp[0][0].number()))
+    }
+
+    /// Takes all that every store has after [`LogCursor::of_all_stores`], and says whether it did. Reads that have gone on
+    /// meanwhile without some store are no obstacle.
+    ///
+    /// It is one transaction, since a part of a log may set a webhook that the rest removes.
+    pub async fn take_whole_logs(&self, from: &LogCursor, reads: &[Vec<LogPage>]) -> Result<bool> {
+        let mut records = self.records(Access::Write).await?;
+        let mut cursor =
+            cursor_in(&records.transaction.run("SELECT place FROM hook_log", row![]).await?[0][0])?;
+        if cursor.of_all_stores() != *from {
+            return records.transaction.commit().await.map(|()| false);
+        }
+        for pages in reads {
+            add_pages(&mut records, pages, Reach::All).await?;
+            cursor = cursor.after(pages, Reach::All);
+        }
+        records.transaction.run("UPDATE hook_log SET place = $1", row![Value::encode(&cursor)]).await?;
+        records.transaction.commit().await.map(|()| true)
     }
 
     /// Some of the records that not every store is known to have. Those that none may have come first.
@@ -149,6 +155,32 @@ impl Database {
         transaction.run("SELECT stamp FROM hook_log {for update}", row![]).await?;
         Ok(Records { transaction, state, layout: self.layout })
     }
+}
+
+async fn add_pages(records: &mut Records<'_>, pages: &[LogPage], reach: Reach) -> Result<()> {
+    if pages.iter().any(|it| it.is_unknown) {
+        records.transaction.script("UPDATE records SET reach = 0 WHERE reach > 0").await?;
+    }
+    let mut seen = BTreeMap::<_, (&Record, BTreeSet<usize>)>::new();
+    for (store, record) in
+        pages.iter().enumerate().flat_map(|(n, it)| it.records.iter().map(move |it| (n, it)))
+    {
+        seen.entry((record.hook.id, record.version)).or_insert((record, BTreeSet::new())).1.insert(store);
+    }
+    let (mut changed, mut reaches) = (BTreeSet::new(), Vec::new());
+    for ((id, version), (record, stores)) in seen {
+        let reach = if stores.len() == pages.len() { reach } else { Reach::Some };
+        if records.is_own(&record.hook.owner) && records.add(record, reach).await? {
+            changed.insert(id);
+        }
+        reaches.push(row![&id[..], version, reach as u32]);
+    }
+    let sql = "UPDATE records SET reach = $3 WHERE id = $1 AND version = $2 AND reach < $3";
+    records.transaction.run_each(sql, &reaches).await?;
+    for id in changed {
+        records.refresh(id, false).await?;
+    }
+    Ok(())
 }
 
 fn cursor_in(column: &Value) -> Result<LogCursor> {

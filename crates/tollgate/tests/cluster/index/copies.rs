@@ -43,6 +43,15 @@ fn block_lockers(cluster: &TestCluster) -> Vec<PathBuf> {
     cluster.local.archive_dirs().iter().map(|store| block_locker(store)).collect()
 }
 
+async fn slow_down_second_store(cluster: &mut TestCluster) {
+    let (library, stores) = (shim(cluster, include_str!("slow_folder.c")), cluster.local.archive_dirs());
+    let variables = [("LD_PRELOAD", library), ("SLOW_FOLDER", stores[1].join("lockers"))];
+    let node = cluster.local.node_mut(0);
+    node.env.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
+    node.restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+}
+
 /// Until the SQLite file knows that every store has so many records.
 async fn wait_for_all_stores(disk: &Disk, records: usize) {
     let have_them = format!(
@@ -142,12 +151,7 @@ async fn a_removal_takes_effect_at_once_and_is_confirmed_only_when_every_store_h
 async fn a_slow_store_gets_every_change() {
     let (mut cluster, owner) = (small_cluster().await, new_key().public());
     let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
-    let (library, stores) = (shim(&cluster, include_str!("slow_folder.c")), cluster.local.archive_dirs());
-    let variables = [("LD_PRELOAD", library), ("SLOW_FOLDER", stores[1].join("lockers"))];
-    let node = cluster.local.node_mut(0);
-    node.env.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
-    node.restart().unwrap();
-    cluster.local.wait_until_ready().await.unwrap();
+    slow_down_second_store(&mut cluster).await;
     let index = start(&cluster, &lost);
     index.api.set_webhook(owner, "http://127.0.0.1:1/kept", Receiver::SECRET).await.unwrap();
     wait_for_all_stores(&lost, 1).await;
@@ -156,9 +160,77 @@ async fn a_slow_store_gets_every_change() {
     let node = cluster.local.node_mut(0);
     node.env.retain(|(name, _)| name != "LD_PRELOAD");
     node.restart().unwrap();
-    block_locker(&stores[0]);
+    block_locker(&cluster.local.archive_dirs()[0]);
     let list = start(&cluster, &empty).api.get(owner, "webhooks").await.unwrap();
     assert_eq!(list["webhooks"][0]["url"], "http://127.0.0.1:1/kept");
+}
+
+/// The log is longer than a page, and its first page sets a webhook that its last removes.
+async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
+    let (mut cluster, owner) = (small_cluster().await, new_key().public());
+    let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    let set = async |index: &IndexProcess, owner: PublicKey, path: &str| {
+        index.api.set_webhook(owner, &format!("http://127.0.0.1:1/{path}"), Receiver::SECRET).await.unwrap()
+    };
+    let index = start(&cluster, &lost);
+    let gone = format!("webhooks/{}", set(&index, owner, "gone").await["id"].as_str().unwrap());
+    set(&index, owner, "kept").await;
+    for _ in 0..40 {
+        set(&index, new_key().public(), "other").await;
+    }
+    IndexApi::answer(index.api.about(Method::DELETE, owner, &gone)).await.unwrap();
+    let all_have_them = "CREATE TEMP TABLE done (lacking CHECK (lacking = 0));
+        INSERT INTO done SELECT count(*) FROM records WHERE reach < 2";
+    eventually("every store to have the records", async || lost.run(all_have_them).ok()).await;
+    drop(index);
+    slow_down_second_store(&mut cluster).await;
+    fs::remove_dir_all(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
+
+    let index = start(&cluster, &empty);
+    if is_another_set {
+        set(&index, new_key().public(), "other").await;
+    }
+    let listed = async || {
+        let list = index.api.get(owner, "webhooks").await.unwrap();
+        let urls = Vec::from_iter(list["webhooks"].as_array().unwrap().iter().map(|it| it["url"].clone()));
+        (!urls.is_empty()).then_some(urls)
+    };
+    assert_eq!(eventually("the slow store's webhooks", listed).await, ["http://127.0.0.1:1/kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_store_beside_an_emptied_one_is_read() {
+    fill_a_database_from_a_slow_store_alone(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_part_of_a_slow_stores_log_revives_no_webhook() {
+    fill_a_database_from_a_slow_store_alone(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_store_confirms_a_removal_while_other_owners_set_webhooks() {
+    let (mut cluster, owner) = (small_cluster().await, new_key().public());
+    let disk = Disk::empty(false).await.unwrap();
+    slow_down_second_store(&mut cluster).await;
+    let index = start(&cluster, &disk);
+    let set =
+        async |owner| index.api.set_webhook(owner, "http://127.0.0.1:1/", Receiver::SECRET).await.unwrap();
+    let path = format!("webhooks/{}", set(owner).await["id"].as_str().unwrap());
+    let others = async {
+        loop {
+            set(new_key().public()).await;
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        }
+    };
+    let is_confirmed = async || {
+        let status = index.api.about(Method::DELETE, owner, &path).send().await.unwrap().status();
+        [204, 404].contains(&status.as_u16()).then_some(())
+    };
+    tokio::select! {
+        () = eventually("the removal to be confirmed", is_confirmed) => {}
+        () = others => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

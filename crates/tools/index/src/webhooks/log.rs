@@ -1,7 +1,7 @@
 //! Keeping the databases up with the log of webhooks' records in the stores, and writing to it.
 //!
 //! A database reads the log to its end every second, and before each request. It appends the records that a store may lack.
-//! Those reads go on without a slow store, so such a store gets its records from calls that wait for it.
+//! Those reads go on without a slow store, so such a store is read and written by calls that wait for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -126,18 +126,28 @@ impl Log {
         Ok(due.len() >= RECORDS_PER_ENTRY)
     }
 
-    /// Gives the database a page of each store's log, even a slow store's. Also returns whether that was the end.
+    /// Gives the database the rest of every store's log, even a slow store's, or else nothing. Also returns whether it did.
     pub async fn read_patiently(&self, number: usize, database: &Database) -> Result<(Reach, bool)> {
-        let (cursor, _) = within_time(number, database.log_cursor()).await?;
-        let (pages, reach) = self.patient.read(&cursor).await?;
-        let stamp = within_time(number, database.take_pages(&cursor, &pages, reach, now_us())).await?;
-        Ok((reach, stamp.is_some()))
+        let from = within_time(number, database.log_cursor()).await?.0.of_all_stores();
+        let (mut cursor, mut reads, mut has_more) = (from.clone(), Vec::new(), true);
+        while has_more {
+            let (pages, reach) = self.patient.read(&cursor).await?;
+            if reach < Reach::All {
+                return Ok((reach, false));
+            }
+            (cursor, has_more) = (cursor.after(&pages, reach), pages.iter().any(|it| it.has_more));
+            reads.push(pages);
+        }
+        Ok((Reach::All, within_time(number, database.take_whole_logs(&from, &reads)).await?))
     }
 
-    /// Appends some records that a store lacks, if all stores answer. Returns how long to pause.
+    /// Reads a store that the other reads miss, and appends some records that a store lacks, if all stores answer. Returns how long to pause.
     async fn mend(&self, number: usize, database: &Database) -> Result<Duration> {
         let before = within_time(number, database.unpublished(PUBLISH_AT_ONCE)).await?;
-        if before.is_empty() || self.read_patiently(number, database).await?.0 < Reach::All {
+        let is_any_missed = self.last_followed(number).is_some_and(|it| it.reach < Reach::All);
+        if (before.is_empty() && !is_any_missed)
+            || self.read_patiently(number, database).await?.0 < Reach::All
+        {
             return Ok(RETRY_AFTER);
         }
         let due = still_lacking(database, &before, Reach::All).await?;
