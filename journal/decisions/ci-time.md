@@ -4,7 +4,7 @@ Subject: Testing
 
 - **Decision:** The lints run beside the build. Then all Rust tests come from one weighted queue of cargo-nextest, with the SDKs' tests beside it. Simulators get only the processor time that clusters leave, and clusters keep their files in memory.
 - **Status:** In use. It replaces [the first design](#the-first-design), in which the tests of real processes had the machine to themselves.
-- **Key figure:** A cluster test keeps 0.35 of a core busy, and a fault scenario about one. Run binary by binary, they left most of the machine idle.
+- **Key figure:** A cluster test keeps 0.35 of a core busy, and a fault scenario from one to four. Run binary by binary, they left most of the machine idle.
 - **What lost:** The SDKs' tests inside the queue, less optimisation for the tests' build, and shorter waits in the fault tests.
 
 ## The problem
@@ -117,3 +117,14 @@ Sixteen scenarios and the SDKs' tests shared the machine, and p99 was about 300 
 
 [The rules for handovers have since been changed](losing-a-zone-of-teams.md#handovers-on-starved-machines), after runs on one core showed the same. We have not measured whether [haste](haste.md) or the newer scenarios add to the load.
 Giving each scenario four places in the queue, and not two, would probably avoid it. A second reader (a model) judged that this eases the test and could hide a fault of the handovers, so we did not.
+
+## On a machine where waking a thread costs more
+
+On another machine of 32 virtual cores, whose host took up to 23% of their time, `clock-jump` alone used 158 s of CPU in 40 s, two fifths of it in the kernel. 1.2.0 used 149 s beside it. That is four cores, where the weights assumed one.
+
+With sixteen scenarios at once, and builds beside them, sixteen scenarios failed in one run. Claims lasted minutes, and the workloads ran out of coins. In an earlier such run, the checker also reported rejections with no cause and coins that no payment had spent.
+We traced three of those in the archive, and each coin had an accepted spender. The run had ended with thousands of payments in doubt, so the checker had not learned of them.
+
+A scenario now has a weight of 4, so eight run at once. No test's limits, load or seed changed. The first 31 then passed, in 15 to 114 s each. The last release is built before the tests begin, and not beside them.
+
+In each of the two crowded runs, one test of `wrong_archive` could not read some payments back within its 3 s. Six runs of each, half of them with 1.2.0's program, then read all. The cause is not traced.
