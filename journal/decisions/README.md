@@ -139,6 +139,7 @@
 - [Batches on the payment path](batches.md)
 - [Cache misses in a replica](cache-misses.md)
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)
+- [What the first fixes after 1.2.0 cost the main job](cost-of-the-first-fixes.md)
 - [What the fixes since 1.0.0 cost the main job](cost-of-the-fixes-after-the-release.md)
 - [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
 - [Signatures without IFMA](fallback-verifier.md)
