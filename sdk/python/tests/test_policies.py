@@ -169,8 +169,9 @@ def test_a_rotation_that_an_outside_key_signs() -> None:
         message = run("proposal", "show", "2", "--message")
         (cluster.folder / "der").write_bytes(vault.sign(message, ec.ECDSA(hashes.SHA256())))
         run("proposal", "sign", "2", "--signer", str(cold), "--signature", "der")
-        for name in "221":
+        for name in "22":
             run("proposal", "submit", name)
+        run("proposal", "submit", "1", fails="replaced it")
 
         with cluster.client(deadline_s=3) as client, pytest.raises(InDoubt) as doubt:
             client.submit(late)
