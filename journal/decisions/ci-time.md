@@ -128,3 +128,13 @@ We traced three of those in the archive, and each coin had an accepted spender. 
 A scenario now has a weight of 4, so eight run at once. No test's limits, load or seed changed. The first 31 then passed, in 15 to 114 s each. The last release is built before the tests begin, and not beside them.
 
 In each of the two crowded runs, one test of `wrong_archive` could not read some payments back within its 3 s. Six runs of each, half of them with 1.2.0's program, then read all. The cause is not traced.
+
+**This reverses the decision above not to give scenarios more room,** and a second reader (a model) does not pass it as neutral: it eases the conditions on every machine, and could hide a fault of the handovers. We have not answered that.
+Nor have we run sixteen at once on this machine with nothing beside them, or with 1.2.0. So the crowded runs' failures are filed as [an open bug](../open-bugs/late-on-busy-machines.md), and the weight should go back once they are traced.
+
+That reader also asked for four checks to be tightened, which is still to do:
+
+- `neither_a_node_that_missed_its_removal…` should demand a failing exit status.
+- `two_lost_witnesses_are_abandoned_and_replaced` should repeat the removal only after the error that names the first witness.
+- `read_what_outlived` should demand that it has found something.
+- The symptom of `claim-behind-a-snapshot` is too broad.
