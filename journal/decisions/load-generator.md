@@ -3,7 +3,7 @@
 Subject: Testing
 
 - **Decision:** The generator signs cheaply: with nonces in steps for a local cluster, whose keys guard nothing, and from a table of multiples for any other. Beside a local
-  cluster it also signs ahead, if the run fits in memory.
+  cluster it also signs ahead, if the run fits in memory. Otherwise another thread signs, a little ahead of the one that sends.
 - **Status:** In use.
 - **Key figure:** At 200,000 a second it takes 0.8 of a core, where it took 3.
 - **What lost:** Preparing only the signatures ahead, and a general signer for remote runs.
@@ -86,6 +86,26 @@ Halving it would free 3% of the machine, and we stopped there.
 - We first gave a thread 170,000 a second. On a shared machine it was then up to 80% busy, so it gets 125,000.
 - Payments that were signed and never sent are undone, or a search for capacity would lose its coins at the first overload.
 - An import takes 13 µs a mint at the generator, and about 31 at six nodes. The fast signer would save a quarter of that, but needs the issuer's secret scalar, which `SecretKey` does not give out. We left it.
+
+## Signing beside the sender
+
+On load machines the sending thread still signed, so a burst waited for its own signatures, and after a stall the backlog did. That lag is in every latency, since those run from the planned time.
+In one run on separate machines, the median second's worst lag was 45 ms.
+
+Each sender now has a thread that keeps up to 33,000 payments signed, in batches of 64. A payment's expiry counts from its planned time, so the lead does not shorten its life.
+These are probes in turns, of `gateways` at 30,000 a second for 7 s. The generator had two cores, and three nodes of 1.2.0 had seven others, on a machine that was also building.
+
+| | the median second's worst lag, ms | the run's worst | p50 / p99 | generator's cores |
+| --- | --- | --- | --- | --- |
+| signing as it sends | 9, 8, 9 | 11.2, 9.7, 14.0 | 31 / 57, 33 / 57, 30 / 56 | 1.71, 1.67, 1.73 |
+| **signing alongside** | 5, 6, 7 | 6.8, 6.5, 8.5 | 30 / 60, 29 / 56, 33 / 63 | 1.77, 1.81, 1.91 |
+
+So a third of the lag went, for a tenth of a core, and the latencies did not move beyond their noise. We had hoped for more, but the gateways' packets nearly fill those two cores.
+What is left now shows: `bench` also gives the latency from the sending, whose p50 was 0.6 to 0.9 ms lower here, and its p99 0.5 to 1.3. **None of this is a gain of the cluster's,** so builds must be compared under one generator.
+
+- We did not sign whole runs beforehand on load machines. It takes 10 GB a minute at the target, and the pause could miss `--start-at`.
+- The fault tests still sign as they send, so their loads are as they were.
+- Once a payment expires, any that is signed ahead may descend from it. Those are undone, and the sender signs for itself until the run ends.
 
 ## Ways in which a generator flatters the servers, and what we do
 

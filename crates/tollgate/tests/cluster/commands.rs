@@ -91,6 +91,9 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
     let sum = json_of(tollgate(&cluster, "bench merge 1.json 2.json --out sum.json --json"));
     assert_eq!((&sum["rate"], &sum["mix"]["payments"]), (&400.into(), &1200.into()));
     assert_eq!((&sum["violations"], &sum["nodes_measured"]), (&0.into(), &3.into()));
+    let figure = |name: &str| sum[name].as_f64().unwrap();
+    assert!(0.0 < figure("p50_from_sending_ms") && figure("p50_from_sending_ms") <= figure("p50_ms"));
+    assert_eq!(figure("share_over_100_ms") > 0.0, figure("max_ms") > 100.0);
     let one = json_of(tollgate(&cluster, "bench merge 1.json --json"));
     assert!(one["server_cpu_us_per_payment"].is_null() && sum["server_cpu_us_per_payment"].is_number());
     assert!(

@@ -32,7 +32,7 @@ mod workload;
 pub use indicatif::ProgressBar;
 pub use load::{
     Conduct, Exchange, Latencies, Load, NEVER_MS, Observer, Plan, Progress, RunningLoad, SampledPayment,
-    Second, SentMix, Tally, is_premature,
+    Second, SentMix, Signing, Tally, is_premature,
 };
 pub use minting::{mint_idle_coins, mint_stock};
 pub use part::LoadPart;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use serde::Serialize;
 use tollgate_payment::RetryReason;
@@ -32,6 +33,11 @@ pub struct Figures {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub worst_10s_p99_ms: f64,
+    /// From 0 to 1. The unanswered count as over.
+    pub share_over_100_ms: f64,
+    /// These leave out the generator's lag. All other latencies run from the planned time.
+    pub p50_from_sending_ms: Option<f64>,
+    pub p99_from_sending_ms: Option<f64>,
     pub look_up_p99_ms: f64,
     pub unanswered: u64,
     /// Payments that expired. Those planned within the window also count as unanswered.
@@ -148,6 +154,9 @@ impl Figures {
             p999_ms: window.quantile_ms(0.999),
             max_ms: window.quantile_ms(1.0),
             worst_10s_p99_ms: tally.worst_p99_ms(10),
+            share_over_100_ms: window.share_over(Duration::from_millis(100)),
+            p50_from_sending_ms: window.quantile_from_sending_ms(0.5),
+            p99_from_sending_ms: window.quantile_from_sending_ms(0.99),
             unanswered: window.unanswered(),
             expired: tally.expired,
             final_backlog: window.backlog,
@@ -235,6 +244,11 @@ impl fmt::Display for Figures {
             f,
             "  latency    p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; p99 of the worst 10 s {worst}"
         )?;
+        write!(f, "             {:.2}% over 100 ms", self.share_over_100_ms * 100.0)?;
+        if let Some((p50, p99)) = self.p50_from_sending_ms.zip(self.p99_from_sending_ms) {
+            write!(f, "; from the sending, p50 {} and p99 {}", millis(p50), millis(p99))?;
+        }
+        writeln!(f)?;
         for (name, group) in &self.groups {
             let rate =
                 |per_s: f64| if per_s < 10.0 { format!("{per_s:.1}") } else { whole(per_s).to_string() };

@@ -24,7 +24,7 @@ use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
 use crate::minting::{await_all_parts, mint_idle_coins};
 use crate::{
-    Conduct, Load, Plan, RunningLoad, Stock, Tokens, Workload, audit_when_quiet, endpoints_of,
+    Conduct, Load, Plan, RunningLoad, Signing, Stock, Tokens, Workload, audit_when_quiet, endpoints_of,
     ensure_worthless, mint_stock,
 };
 
@@ -264,7 +264,7 @@ impl<'a> BenchSession<'a> {
         let plan = Plan {
             warm_up_s: warm_up,
             tokens: self.tokens.clone(),
-            signs_ahead: signs_ahead(self.options, &results.setup.workload_definition, rate),
+            signing: signing(self.options, &results.setup.workload_definition, rate),
             lifetime: Duration::from_secs(self.options.expire_after),
             sampling: Sampling::one_in(self.options.trace_one_in),
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
@@ -282,7 +282,7 @@ impl<'a> BenchSession<'a> {
         let witnesses =
             first.witnesses().await.map_or(0, |all| all.witnesses.iter().filter(|it| it.up).count());
         let conduct = Conduct::Sdk { nodes, links: self.options.links.map(usize::from) };
-        if plan.signs_ahead {
+        if plan.signing == Signing::Beforehand {
             eprintln!("Signing the payments of {} s.", warm_up_s + seconds);
         }
         let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
@@ -350,12 +350,13 @@ impl<'a> BenchSession<'a> {
     }
 }
 
-/// Signing ahead leaves a local cluster the cores that signing would take. On a load machine it would gain nothing.
-fn signs_ahead(options: &BenchOptions, workload: &Workload, rate: u64) -> bool {
+/// Signing beforehand leaves a local cluster the cores that signing would take. A load machine has cores of its own.
+fn signing(options: &BenchOptions, workload: &Workload, rate: u64) -> Signing {
     let bytes = (options.warm_up + options.seconds) as f64 * workload.bytes_signed_ahead(rate);
-    options.connect.endpoints.is_empty()
+    let is_worth_it = options.connect.endpoints.is_empty()
         && options.expire_after >= SHORTEST_LIFETIME_S
-        && bytes <= (tollgate_process::limits::memory_bytes() / MEMORY_ONE_IN) as f64
+        && bytes <= (tollgate_process::limits::memory_bytes() / MEMORY_ONE_IN) as f64;
+    if is_worth_it { Signing::Beforehand } else { Signing::Alongside }
 }
 
 /// Each thread sends a batch every millisecond or two, so more of them than the rate needs only make packets.
@@ -364,7 +365,8 @@ fn threads(options: &BenchOptions, workload: &Workload) -> usize {
     let room = if shares_the_machine { machine::cores() / 4 } else { machine::cores() * 3 / 4 };
     let needed = match options.rate.iter().max() {
         Some(rate) if !options.capacity && options.remote.resume.is_none() => {
-            let is_light = signs_ahead(options, workload, *rate) && workload.gateways.is_none();
+            let is_light =
+                signing(options, workload, *rate) == Signing::Beforehand && workload.gateways.is_none();
             let top_rate = (*rate as f64 * workload.top_level()) as u64;
             top_rate.div_ceil(if is_light { SIGNED_RATE_PER_THREAD } else { RATE_PER_THREAD })
         }

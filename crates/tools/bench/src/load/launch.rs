@@ -19,7 +19,7 @@ use super::owner_coins::OwnerCoins;
 use super::poisson::Poisson;
 use super::ramp::Ramp;
 use super::schedule::Schedule;
-use super::supply::Supply;
+use super::supply::{Signing, Supply};
 use super::tracker::LoadTracker;
 use super::{Plan, Tally};
 use crate::{LoadPart, Stock, Workload};
@@ -56,12 +56,16 @@ impl Launch {
 
         let (mut drivers, mut connections, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for (thread, (seed, supply)) in supplies.into_iter().enumerate() {
-            let (launch, supply) = (launch.clone(), supply?);
+            let (launch, mut supply) = (launch.clone(), supply?);
             let ((connected, connection), (start, started)) = (oneshot::channel(), oneshot::channel());
             drivers.push(spawn_blocking(move || {
                 let tracker = launch.connect(thread);
                 let _ = connected.send(());
-                let schedule = launch.schedule(thread, seed, started.blocking_recv()?);
+                let start = started.blocking_recv()?;
+                if launch.plan.signing == Signing::Alongside {
+                    supply.sign_alongside(expiries(launch.schedule(thread, seed, start), &launch.plan));
+                }
+                let schedule = launch.schedule(thread, seed, start);
                 let driver = Driver::new(
                     supply,
                     tracker?,
@@ -94,7 +98,7 @@ impl Launch {
         let turns_per_s = schedule.turns_per_s() * group.top_level();
         let mut supply =
             Supply::new(PaymentGenerator::new(group, self.stock.clone(), coins, turns_per_s, seed));
-        if self.plan.signs_ahead {
+        if self.plan.signing == Signing::Beforehand {
             let turns = schedule.turns_before(schedule.start_of(self.plan.seconds));
             let first =
                 SystemTime::now() + Duration::from_secs_f64(SIGNING_S * turns as f64) + self.plan.lifetime;
@@ -144,4 +148,11 @@ impl Launch {
     fn seed(&self, part: LoadPart) -> u64 {
         self.stock.seed() ^ (self.run << 48) ^ (part.nth(0) << 32)
     }
+}
+
+/// Each turn's expiry, as if it were signed when it is due. If the signing is late, it counts from then.
+fn expiries(mut schedule: Schedule, plan: &Plan) -> impl Iterator<Item = Expiry> + use<> {
+    let (turns, lifetime) = (schedule.turns_before(schedule.start_of(plan.seconds)), plan.lifetime);
+    (0..turns)
+        .map(move |turn| Expiry::after(lifetime.saturating_add(schedule.time_of(turn) - Instant::now())))
 }

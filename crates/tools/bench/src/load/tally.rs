@@ -56,6 +56,9 @@ pub struct Second {
     pub planned: u64,
     /// How long those took to be decided, if they were.
     pub latencies: Latencies,
+    /// The same, less the time by which the generator was behind its plan.
+    #[serde(default)]
+    pub latencies_from_sending: Latencies,
     /// The slowest of those that had no rival. Two rivals need several times as many writes, and would hide any other delay.
     #[serde(default)]
     pub max_without_rival_ms: f64,
@@ -165,8 +168,23 @@ impl Second {
 
     /// Over all planned payments, of which the unanswered are the slowest. Rounds up.
     pub fn quantile_ms(&self, quantile: f64) -> f64 {
+        self.quantile_of(&self.latencies, quantile)
+    }
+
+    /// The same from the sending. `None` if some results were written without those latencies.
+    pub fn quantile_from_sending_ms(&self, quantile: f64) -> Option<f64> {
+        let is_whole = self.latencies_from_sending.0.len() == self.latencies.0.len();
+        is_whole.then(|| self.quantile_of(&self.latencies_from_sending, quantile))
+    }
+
+    /// The share of all planned payments that took longer than `limit`, or were never answered. Rounds up.
+    pub fn share_over(&self, limit: Duration) -> f64 {
+        (self.latencies.slower_than(limit) + self.unanswered()) as f64 / self.planned.max(1) as f64
+    }
+
+    fn quantile_of(&self, latencies: &Latencies, quantile: f64) -> f64 {
         let mut wanted = (quantile * self.planned as f64).ceil() as u64;
-        for step in self.latencies.0.iter_recorded() {
+        for step in latencies.0.iter_recorded() {
             wanted = wanted.saturating_sub(step.count_at_value());
             if wanted == 0 {
                 return step.value_iterated_to() as f64 / 1e3;
@@ -180,6 +198,7 @@ impl AddAssign<&Self> for Second {
     fn add_assign(&mut self, other: &Self) {
         self.planned += other.planned;
         self.latencies.0 += &other.latencies.0;
+        self.latencies_from_sending.0 += &other.latencies_from_sending.0;
         self.accepted += other.accepted;
         self.backlog += other.backlog;
         self.max_without_rival_ms = self.max_without_rival_ms.max(other.max_without_rival_ms);
@@ -228,7 +247,10 @@ mod tests {
 
     fn tally(planned: u64, latencies_ms: impl Iterator<Item = u64>) -> Tally {
         let mut second = Second { planned, ..Second::default() };
-        latencies_ms.for_each(|ms| second.latencies.record(Duration::from_millis(ms)));
+        for ms in latencies_ms {
+            second.latencies.record(Duration::from_millis(ms));
+            second.latencies_from_sending.record(Duration::from_millis(ms - 1));
+        }
         Tally { seconds: vec![second], ..Tally::default() }
     }
 
@@ -237,6 +259,18 @@ mod tests {
         let window = tally(100, 1..=98).window();
         assert!((98.0..99.0).contains(&window.quantile_ms(0.98)));
         assert_eq!((window.quantile_ms(0.99), window.unanswered()), (NEVER_MS, 2));
+        assert!((97.0..98.0).contains(&window.quantile_from_sending_ms(0.98).unwrap()));
+        assert_eq!(window.quantile_from_sending_ms(0.99), Some(NEVER_MS));
+        assert_eq!(window.share_over(Duration::from_micros(90_900)), 0.1);
+    }
+
+    #[test]
+    fn a_part_without_latencies_from_the_sending_leaves_them_unknown() {
+        let mut stored = serde_json::json!(tally(10, 1..=10));
+        stored["seconds"][0].as_object_mut().unwrap().remove("latencies_from_sending").unwrap();
+        let mut sum = tally(10, 1..=10);
+        sum += &serde_json::from_value(stored).unwrap();
+        assert_eq!(sum.window().quantile_from_sending_ms(0.5), None);
     }
 
     #[test]
@@ -245,10 +279,9 @@ mod tests {
         let mut sum = stored(tally(900, 1..=900));
         sum += &stored(tally(100, 901..=1000));
         for quantile in [0.5, 0.99, 1.0] {
-            assert_eq!(
-                sum.window().quantile_ms(quantile),
-                tally(1000, 1..=1000).window().quantile_ms(quantile)
-            );
+            let (sum, whole) = (sum.window(), tally(1000, 1..=1000).window());
+            assert_eq!(sum.quantile_ms(quantile), whole.quantile_ms(quantile));
+            assert_eq!(sum.quantile_from_sending_ms(quantile), whole.quantile_from_sending_ms(quantile));
         }
     }
 }

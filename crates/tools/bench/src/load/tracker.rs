@@ -58,6 +58,7 @@ pub(super) struct LoadTracker {
 pub(super) struct Decision {
     pub id: PaymentId,
     pub planned: Instant,
+    pub played: Instant,
     pub decided: Instant,
     pub accepted: Option<Instant>,
     pub had_rival: bool,
@@ -65,6 +66,8 @@ pub(super) struct Decision {
 
 struct Undecided {
     planned: Instant,
+    /// When the driver got to it. Any later wait is the client's or the cluster's.
+    played: Instant,
     submission: Bytes,
     /// They are dropped once they are sent.
     rivals: Box<[Payment]>,
@@ -164,7 +167,7 @@ impl LoadTracker {
         self.tally.violations
     }
 
-    pub fn play(&mut self, turn: PlannedPayment, planned: Instant) {
+    pub fn play(&mut self, turn: PlannedPayment, planned: Instant, played: Instant) {
         turn.count_in(&mut self.tally.mix);
         let PlannedPayment { payment, company, drawn } = turn;
         let Company { rivals, forgeries } = company.map_or_else(Company::default, |company| *company);
@@ -188,6 +191,7 @@ impl LoadTracker {
         }
         let mut undecided = Undecided {
             planned,
+            played,
             submission,
             answers: Answers::new(rivals.len(), planned),
             rivals: rivals.into(),
@@ -409,7 +413,7 @@ impl LoadTracker {
         if undecided.answers.have_all_expired() {
             return self.expire(id, undecided);
         }
-        let Undecided { planned, told_accepted, children, answers, .. } = undecided;
+        let Undecided { planned, played, told_accepted, children, answers, .. } = undecided;
         for id in children {
             // A child is gone if another of its parents has expired.
             let Some(child) = self.undecided.get_mut(&id) else { continue };
@@ -428,7 +432,7 @@ impl LoadTracker {
         }
         answers.complaint(id).into_iter().for_each(|complaint| self.tally.violation(complaint));
         let (decided, accepted, had_rival) = (answers.latest_at, answers.accepted_at, answers.has_rivals());
-        self.decisions.push(Decision { id, planned, decided, accepted, had_rival });
+        self.decisions.push(Decision { id, planned, played, decided, accepted, had_rival });
     }
 
     /// Gives up the payment and its descendants, none of which can be accepted.
@@ -497,7 +501,7 @@ mod tests {
                 drawn: Default::default(),
                 company: None,
             };
-            tracker.play(planned, at);
+            tracker.play(planned, at, at);
             ClientRequest::Submit(submission)
         });
 
