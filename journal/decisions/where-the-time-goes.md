@@ -269,3 +269,6 @@ We wrote each down before borrowing its cluster.
 13. On 63 machines, three times each: what do 500,000 a second, a zone that is cut off and returns, a dead or frozen node, distant zones, a slow tenth and twice the capacity cost?
 14. How does the rate that is carried grow from 63 machines to about 250, with stores that keep up and more load machines? We did not run this, and spent the time on the next.
 15. On the full ledger, three times each and long enough for checkpoints: the headline and the million. At half load, with clients recorded: a lost machine, growing and draining, and every process killed. Then a restore.
+16. On 63 machines with a zone down: how long do the hosts stall, and what do a payment's bare trips and syncs take there? What does each of five small changes gain, and each length of the beat, in turns of a few seconds? What do they gain together over 7648fcd8?
+    One machine cannot say: its packets are far cheaper, and it has no grid of teams at that load.
+17. On the full ledger with those changes: what is the headline, and where does its time go? How soon does every shard serve after every process is killed? Does a restore finish, and in 30 minutes?
