@@ -163,6 +163,7 @@
 
 ## Overload and slow machines
 
+- [A third, temporary voter would help the typical payment, and not a starved team](a-third-voter.md)
 - [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
 - [Admission](admission.md)
 - [Floods and the slowest node](backpressure.md)
