@@ -126,7 +126,7 @@ Many changes came between the two builds, and the hosts differed, so we cannot s
 ### Other things that these runs showed
 
 - At f65060c8, a restart of every process left most shards refusing for minutes, while [each leader listed every stream](../open-bugs/cold-start-lists-every-stream.md). The second such restart had not ended after five minutes, when we gave up. At e707171a two restarts with no load took 159 s and under 73.
-- We twice lost a window because the generator ran out of coins after about 60 million payments from 100 million. A resumed run seems not to get all its coins back. Import new ones between windows.
+- We twice lost a window because the generator ran out of coins after about 60 million payments from 100 million. [One unanswered payment made it forget its coins](../fixed-bugs/one-unanswered-payment-lost-all-coins.md).
 - We first took a credit threshold of 88% for a large gain with a zone killed: p99 fell from 4,293 to 516 ms. The control on the same hosts then had 475. Only turns on one set of hosts compare, and even their noise changes within minutes.
 - A ledger on 63 machines ran `gateways` at 250,000 a second with a zone killed, before any of these changes, and accepted 248,000. So much of the first run's shortfall was probably its 819 shards.
 

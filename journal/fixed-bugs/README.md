@@ -554,6 +554,7 @@
 - [Three cluster tests failed by chance after the rewrite for speed](flakes-after-the-rewrite.md)
 - [Five tests could fail by chance](flaky-tests.md)
 - [A load that ran out of coins dropped its open requests from the record](lost-requests-in-the-harness.md)
+- [One unanswered payment made the load generator forget all the coins that it had made](one-unanswered-payment-lost-all-coins.md)
 - [A test of the archive's outage failed on one `overloaded`](overloaded-taken-for-a-refusal.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)

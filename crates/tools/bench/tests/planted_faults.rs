@@ -8,7 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
-use tollgate_bench::{Load, LoadPart, NEVER_MS, Plan, ProgressBar, Stock, Tally, Workload, mint_stock};
+use tollgate_bench::{
+    Load, LoadPart, NEVER_MS, Plan, ProgressBar, Signing, Stock, Tally, Workload, mint_stock,
+};
 use tollgate_client::Endpoint;
 use tollgate_payment::{
     Backend, ClientRequest, ClientResponse, CoinId, Expiry, Ledger, LedgerId, PaymentId, PaymentKind,
@@ -29,6 +31,7 @@ enum PlantedFault {
     DeniesAcks,
     DefersEachPaymentOnce,
     NeverDecidesSome,
+    NeverDecidesTheFirst,
     /// No fault: it stalls some payments until they expire.
     LetsSomeExpire,
     /// The same, but it accepts their children.
@@ -80,6 +83,10 @@ impl FaultyLedger {
             _ if payment.kind() == PaymentKind::Mint => {}
             PlantedFault::DefersEachPaymentOnce if self.deferred.insert(id) => return Verdict::Retry(RETRY),
             PlantedFault::NeverDecidesSome if id.0[16] < 64 => return Verdict::Retry(RETRY),
+            PlantedFault::NeverDecidesTheFirst if self.deferred.is_empty() || self.deferred.contains(&id) => {
+                self.deferred.insert(id);
+                return Verdict::Retry(RETRY);
+            }
             PlantedFault::ExpiresSomeEarly if id.0[16] < 64 => return Verdict::EXPIRED,
             PlantedFault::LetsSomeExpire | PlantedFault::AcceptsOrphans if !self.accepted.contains(&id) => {
                 if id.expiry() < Expiry::after(Duration::ZERO) {
@@ -146,18 +153,28 @@ async fn run_keys(keys: &str, fault: PlantedFault) -> Tally {
 }
 
 /// No other part is imported.
-async fn run_part(workload: Workload, part: LoadPart, fault: PlantedFault, with_a_hung_node: bool) -> Tally {
+async fn start_ledger(
+    workload: &Workload,
+    coins: u64,
+    part: LoadPart,
+    fault: PlantedFault,
+) -> (Arc<Stock>, Vec<Endpoint>) {
     let issuer = SecretKey::from_seed(&[1; 32]);
     let ledger = Ledger { id: LedgerId([2; 16]), issuer: issuer.public() };
     let verifier = Verifier::new(ledger, Backend::fastest(), [3; 32]);
     let (accepted, deferred, is_spent) = Default::default();
     let ledger_state = Arc::new(Mutex::new(FaultyLedger { fault, verifier, accepted, deferred, is_spent }));
-    let mut endpoints = vec![serve(FaultyNode(ledger, Some(ledger_state))).await];
+    let endpoints = vec![serve(FaultyNode(ledger, Some(ledger_state))).await];
 
-    let stock = Arc::new(Stock::new(ledger, &workload, 10_000, 4).unwrap());
+    let stock = Arc::new(Stock::new(ledger, workload, coins, 4).unwrap());
     mint_stock(&endpoints, &issuer, &stock, part, &ProgressBar::hidden()).await.unwrap();
+    (stock, endpoints)
+}
+
+async fn run_part(workload: Workload, part: LoadPart, fault: PlantedFault, with_a_hung_node: bool) -> Tally {
+    let (stock, mut endpoints) = start_ledger(&workload, 10_000, part, fault).await;
     if with_a_hung_node {
-        endpoints.push(serve(FaultyNode(ledger, None)).await);
+        endpoints.push(serve(FaultyNode(*stock.ledger(), None)).await);
     }
     let mut plan = Plan::new(1000, 1);
     if fault == PlantedFault::NeverDecidesSome || part != LoadPart::WHOLE {
@@ -216,6 +233,25 @@ async fn a_payment_that_is_never_decided_is_infinitely_slow() {
     let tally = run(PlantedFault::NeverDecidesSome, false).await;
     assert_eq!(tally.window().quantile_ms(0.99), NEVER_MS);
     assert_eq!(tally.window().unanswered() + tally.accepted, 1000);
+}
+
+#[tokio::test]
+async fn a_later_run_has_all_the_coins_of_the_payments_that_were_accepted_and_no_others() {
+    let workload = Workload::parse("shapes = [{ inputs = 1, outputs = 1, share = 1 }]").unwrap();
+    let plan = Plan { signing: Signing::Alongside, ..Plan::new(1500, 1) };
+    for (fault, first) in [
+        (PlantedFault::NeverDecidesTheFirst, Plan { patience: Duration::from_secs(2), ..plan.clone() }),
+        (PlantedFault::LetsSomeExpire, Plan { lifetime: Duration::from_secs(1), ..plan.clone() }),
+    ] {
+        let (stock, endpoints) = start_ledger(&workload, 400, LoadPart::WHOLE, fault).await;
+        let load = Load::new(workload.clone(), stock, LoadPart::WHOLE, 1).unwrap();
+        let second = Plan { patience: plan.patience, ..first.clone() };
+        let (load, tally) = load.run(&endpoints, first).await.unwrap();
+        assert!(tally.window().unanswered() > 0);
+        let (_, tally) = load.run(&endpoints, second).await.unwrap();
+        assert_eq!((tally.left_open, tally.violations), (0, 0), "{:?}", tally.examples);
+        assert!(tally.accepted > 0 && !tally.retries.contains_key(&RetryReason::ParentUnseen));
+    }
 }
 
 #[tokio::test]

@@ -145,6 +145,11 @@ impl LoadTracker {
         self.undecided.len()
     }
 
+    /// Whether it is one of this run's payments, and has not been accepted.
+    pub fn may_have_failed(&self, id: PaymentId) -> bool {
+        self.undecided.contains_key(&id) || self.expired.contains(&id)
+    }
+
     pub fn has_room(&self) -> bool {
         self.undecided.len() < MOST_UNDECIDED && self.clients.open() < MOST_OPEN
     }
