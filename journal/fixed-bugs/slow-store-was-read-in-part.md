@@ -3,7 +3,7 @@
 Subject: The index and webhooks
 
 - **Found by:** an independent tester (a model), who attacked [the fix for slow stores](slow-store-got-no-webhooks.md). That fix caused the first two faults, and the third is also in 1.2.0.
-- **Outcome:** Fixed. [A store that fails in the middle of its log](../open-bugs/store-fails-amid-its-log.md) is another bug.
+- **Outcome:** Fixed. [A store that fails in the middle of its log](store-fails-amid-its-log.md) was another bug.
 - **Test:** `a_part_of_a_slow_stores_log_revives_no_webhook`, `a_slow_store_confirms_a_removal_while_other_owners_set_webhooks` and `a_slow_store_beside_an_emptied_one_is_read`.
 - **Cost:** While a store is slow or down, each database reads up to a page more of the log each second. What it lacks of a slow store is held in memory and written in one transaction. We have not timed either.
 

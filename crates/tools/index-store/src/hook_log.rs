@@ -29,6 +29,11 @@ pub struct LogCursor {
 }
 
 impl LogCursor {
+    /// Only the store that gave this mark, or a copy of it, knows it.
+    pub fn at(mark: Vec<u8>) -> Self {
+        Self { of_all: BTreeSet::new(), latest: [mark].into() }
+    }
+
     pub fn marks(&self) -> impl Iterator<Item = &Vec<u8>> {
         self.of_all.union(&self.latest)
     }
@@ -87,6 +92,17 @@ impl Database {
             .run(sql, row![Value::encode(&to), now_us * u64::from(is_end), u32::from(is_end)])
             .await?;
         records.transaction.commit().await.map(|()| is_end.then(|| stamp[0][0].number()))
+    }
+
+    /// Takes only the removals of pages that lie ahead of the cursor, and leaves that where it is.
+    pub async fn take_removals(&self, pages: &[LogPage]) -> Result<()> {
+        let mut records = self.records(Access::Write).await?;
+        for record in pages.iter().flat_map(|it| &it.records).filter(|it| it.is_removal) {
+            if records.is_own(&record.hook.owner) && records.add(record, Reach::Some).await? {
+                records.refresh(record.hook.id, false).await?;
+            }
+        }
+        records.transaction.commit().await
     }
 
     /// Takes all that every store has after [`LogCursor::of_all_stores`], and says whether it did. Reads that have gone on

@@ -165,14 +165,19 @@ async fn a_slow_store_gets_every_change() {
     assert_eq!(list["webhooks"][0]["url"], "http://127.0.0.1:1/kept");
 }
 
+async fn set(index: &IndexProcess, owner: PublicKey, path: &str) -> Value {
+    index.api.set_webhook(owner, &format!("http://127.0.0.1:1/{path}"), Receiver::SECRET).await.unwrap()
+}
+
+async fn urls_of(index: &IndexProcess, owner: PublicKey) -> Vec<Value> {
+    let list = index.api.get(owner, "webhooks").await.unwrap();
+    list["webhooks"].as_array().unwrap().iter().map(|it| it["url"].clone()).collect()
+}
+
 /// The log is longer than a page, and its first page sets a webhook that its last removes.
-async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
-    let (mut cluster, owner) = (small_cluster().await, new_key().public());
-    let (lost, empty) = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
-    let set = async |index: &IndexProcess, owner: PublicKey, path: &str| {
-        index.api.set_webhook(owner, &format!("http://127.0.0.1:1/{path}"), Receiver::SECRET).await.unwrap()
-    };
-    let index = start(&cluster, &lost);
+async fn write_a_long_log(cluster: &TestCluster, owner: PublicKey) {
+    let lost = Disk::empty(false).await.unwrap();
+    let index = start(cluster, &lost);
     let gone = format!("webhooks/{}", set(&index, owner, "gone").await["id"].as_str().unwrap());
     set(&index, owner, "kept").await;
     for _ in 0..40 {
@@ -182,7 +187,12 @@ async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
     let all_have_them = "CREATE TEMP TABLE done (lacking CHECK (lacking = 0));
         INSERT INTO done SELECT count(*) FROM records WHERE reach < 2";
     eventually("every store to have the records", async || lost.run(all_have_them).ok()).await;
-    drop(index);
+}
+
+async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
+    let (mut cluster, owner) = (small_cluster().await, new_key().public());
+    let empty = Disk::empty(false).await.unwrap();
+    write_a_long_log(&cluster, owner).await;
     slow_down_second_store(&mut cluster).await;
     fs::remove_dir_all(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
 
@@ -190,12 +200,30 @@ async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
     if is_another_set {
         set(&index, new_key().public(), "other").await;
     }
-    let listed = async || {
-        let list = index.api.get(owner, "webhooks").await.unwrap();
-        let urls = Vec::from_iter(list["webhooks"].as_array().unwrap().iter().map(|it| it["url"].clone()));
-        (!urls.is_empty()).then_some(urls)
-    };
+    let listed = async || Some(urls_of(&index, owner).await).filter(|it| !it.is_empty());
     assert_eq!(eventually("the slow store's webhooks", listed).await, ["http://127.0.0.1:1/kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_fails_amid_its_log_revives_no_webhook_and_stops_no_other_store() {
+    let (cluster, owner) = (small_cluster().await, new_key().public());
+    write_a_long_log(&cluster, owner).await;
+    let [first, second] = [0, 1].map(|it| cluster.local.archive_dirs()[it].join("lockers"));
+    let log = fs::read_dir(second).unwrap().next().unwrap().unwrap().path();
+    // The second entry of the second page cannot be read.
+    let entry = log.join(format!("0/{:016x}", 34));
+    take_away(&entry);
+    std::os::unix::fs::symlink(&entry, &entry).unwrap();
+    let disks = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
+    assert_eq!(urls_of(&start(&cluster, &disks.0), owner).await, ["http://127.0.0.1:1/kept"]);
+
+    fs::remove_dir_all(first).unwrap();
+    let index = start(&cluster, &disks.1);
+    assert_eq!(urls_of(&index, owner).await, [""; 0]);
+    set(&index, new_key().public(), "other").await;
+    put_back(&entry);
+    let listed = async || Some(urls_of(&index, owner).await).filter(|it| !it.is_empty());
+    assert_eq!(eventually("the mended store's webhooks", listed).await, ["http://127.0.0.1:1/kept"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

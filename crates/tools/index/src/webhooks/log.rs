@@ -2,15 +2,20 @@
 //!
 //! A database reads the log to its end every second, and before each request. It appends the records that a store may lack.
 //! Those reads go on without a slow store, so such a store is read and written by calls that wait for it.
+//!
+//! A part of a store's log may set a webhook that the rest removes, and the store may fail before the rest. So a database
+//! takes a page only once it has every removal that follows it. A store that cannot give those counts as down.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::try_join_all;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Error};
-use tollgate_index_store::{Database, Reach, Record};
+use tollgate_index_store::{Database, LogCursor, LogPage, Reach, Record};
 
 use super::locker::{Locker, RECORDS_PER_ENTRY};
 use crate::meters::Task;
@@ -35,6 +40,8 @@ pub(crate) struct Log {
 struct Follower {
     turn: Mutex<()>,
     last: parking_lot::Mutex<Option<Followed>>,
+    /// Where the last [scout](Log::scout) that failed began, and the mark at which it did.
+    failed_scout: parking_lot::Mutex<Option<[Vec<u8>; 2]>>,
 }
 
 /// A read of the log to its end.
@@ -73,15 +80,49 @@ impl Log {
     }
 
     async fn read_to_end(&self, number: usize, database: &Database) -> Result<(u64, Reach)> {
+        // The database has every removal that follows these marks.
+        let mut scouted = HashSet::new();
         loop {
             let (cursor, old_copies) = within_time(number, database.log_cursor()).await?;
-            let (pages, reach) = self.locker.read(&cursor).await?;
+            let (mut pages, mut reach) = self.locker.read(&cursor).await?;
+            let is_open =
+                |page: &LogPage, scouted: &HashSet<_>| page.has_more && !scouted.contains(&page.end);
+            let open = pages.iter().filter(|it| is_open(it, &scouted));
+            let passed = try_join_all(open.map(|it| self.scout(number, database, it.end.clone()))).await?;
+            scouted.extend(passed.into_iter().flatten());
+            if pages.extract_if(.., |it| is_open(it, &scouted)).count() > 0 {
+                ensure!(!pages.is_empty(), "no store gives its log to the end");
+                reach = Reach::Some;
+            }
             match within_time(number, database.take_pages(&cursor, &pages, reach, now_us())).await? {
                 Some(_) if old_copies == Reach::None => self.locker.import_old_copies(database).await?,
                 Some(stamp) => return Ok((stamp, reach)),
                 None => {}
             }
         }
+    }
+
+    /// Gives the database the removals in the rest of the log that holds this mark. Returns the marks that it has passed,
+    /// or none if the store fails before the end.
+    async fn scout(&self, number: usize, database: &Database, from: Vec<u8>) -> Result<HashSet<Vec<u8>>> {
+        // A store that still fails at the same place then costs each read only one call.
+        let failed = &self.followers[number].failed_scout;
+        let known = failed.lock().clone().filter(|[began, _]| *began == from);
+        let (mut passed, mut open) = (HashSet::new(), known.map_or_else(|| vec![from.clone()], Vec::from));
+        // A store that was copied from another holds its marks too, so the log may fork.
+        while let Some(mark) = open.pop() {
+            if passed.insert(mark.clone()) {
+                let (mut pages, _) = self.locker.read(&LogCursor::at(mark.clone())).await?;
+                pages.retain(|it| !it.is_unknown);
+                if pages.is_empty() {
+                    *failed.lock() = Some([from, mark]);
+                    return Ok(HashSet::new());
+                }
+                within_time(number, database.take_removals(&pages)).await?;
+                open.extend(pages.into_iter().filter(|it| it.has_more).map(|it| it.end));
+            }
+        }
+        Ok(passed)
     }
 
     /// Makes a proposed change. It fails unless some store has taken it, and says how many have.
