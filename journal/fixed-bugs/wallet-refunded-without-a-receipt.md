@@ -3,7 +3,7 @@
 Subject: SDKs and the wallet
 
 - **Found by:** an independent tester (a model). The case of a restore was a lead of the developer of [the receipt's rule](refund-from-an-invoice-key.md).
-- **Outcome:** Fixed in the wallet. [Two cases stay open](../open-bugs/refund-without-its-receipt.md).
+- **Outcome:** Fixed in the wallet. [Some cases stay open](../open-bugs/refund-without-its-receipt.md).
 - **Test:** `a_refused_refund_takes_over_a_sale_that_an_old_wallet_has_refunded` and `a_refund_spends_the_coin_that_its_receipt_has_moved`, in `wallet::invoice_keys`. The second checks the refund's inputs, and runs no restore.
 - **Cost:** A refused refund may send a receipt, and a refund has one more input. It was not timed.
 

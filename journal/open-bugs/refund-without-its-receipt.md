@@ -1,13 +1,15 @@
-# An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt
+# An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt from that key
 
 - **Outcome:** Partly fixed.
-- **Test:** `wallet::invoice_keys::an_invoices_key_counts_the_refund_of_an_old_wallet`, which is expected to fail. The case of a restore has no test.
-- **Still open:** An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt. The wallet of 1.2.0 left some sales so. A restore can too, if the wallet spent the moved coin before it refunded. Another `wallet refund` of the sale ends that, even one that is refused as too large.
+- **Test:** `wallet::invoice_keys::an_invoices_key_without_any_receipt_counts_the_refund_of_its_wallet`, which is expected to fail. It makes that state of the ledger directly, and runs no restore.
+- **Still open:** An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt from that key. A restore can leave that, if it loses the receipt and the wallet spent the moved coin before it refunded. So can the wallet of 1.2.0, if `receive` had failed, or the invoice was first paid to the main key. Another `wallet refund` of the sale ends that, even one that is refused as too large.
 
-An independent tester (a model) showed the first case on real processes: 200 of a sale of 100 were refunded. The second is from reading.
+These cases are from reading.
 
-**Cause.** The index counts each key's refunds apart, and only [a receipt](../fixed-bugs/refund-from-an-invoice-key.md) tells it that a wallet has taken a sale over.
+**Cause.** Only [a receipt](../fixed-bugs/refund-from-an-invoice-key.md) ties an invoice's key to its wallet. Without one, the ledger is the same whether the wallet has paid the buyer with the refund's reference, or a stranger has.
 
-**What is fixed.** [The wallet sends the missing receipt, and its refund spends the moved coin](../fixed-bugs/wallet-refunded-without-a-receipt.md).
+**What is fixed.** [The wallet sends the missing receipt, and its refund spends the moved coin](../fixed-bugs/wallet-refunded-without-a-receipt.md). [Any receipt from the key has the index count the wallet's refunds](../fixed-bugs/invoice-key-ignored-its-wallet.md).
 
-**A possible fix, not tried.** The index could count a sale's refunds whoever pays them. It would need a table that is not by owner, and a rule that keeps a stranger from using a sale up.
+**What we rejected.** The index could count whatever the buyer has received with that reference. But then anybody could have any merchant's refund refused, by paying the buyer one unit.
+
+**A possible fix for restores, not tried.** If the moved coin is spent, the wallet could pay the invoice's key one unit, move that back by a receipt, and spend it in the refund. Programs that watch the key would take that unit for a payment.

@@ -23,6 +23,13 @@ pub struct Place {
     pub number: u32,
 }
 
+/// What a wallet has moved from an invoice's key. Any other account has no moves.
+pub struct Moves {
+    /// Where the first went. The invoice's key has signed that, so no stranger can pose as its wallet.
+    pub main_key: Option<PublicKey>,
+    pub is_sale_moved: bool,
+}
+
 impl Place {
     pub fn key(self, partition: u32) -> Vec<u8> {
         [partition, self.epoch, self.expiry, self.number].map(u32::to_be_bytes).concat()
@@ -124,13 +131,13 @@ impl Snapshot<'_> {
         Ok(self.labelled(account, reference).await?.iter().map(Posting::sent).fold(0, u64::saturating_add))
     }
 
-    /// Whether the account is an invoice's key, from which its wallet has moved a coin of this sale.
-    pub async fn is_moved(&mut self, account: Account, sale: PaymentId) -> Result<bool> {
-        let postings = self.labelled(account, account.owner.to_string().as_bytes()).await?;
-        Ok(postings
-            .iter()
-            .filter(|it| it.is_move())
-            .flat_map(Posting::spent)
-            .any(|it| it.coin.payment == sale))
+    pub async fn moves(&mut self, account: Account, sale: PaymentId) -> Result<Moves> {
+        let mut moves = self.labelled(account, account.owner.to_string().as_bytes()).await?;
+        moves.retain(Posting::is_move);
+        moves.sort_by_key(Posting::position);
+        Ok(Moves {
+            main_key: moves.iter().find_map(|it| it.counterparties.first().copied()),
+            is_sale_moved: moves.iter().flat_map(Posting::spent).any(|it| it.coin.payment == sale),
+        })
     }
 }

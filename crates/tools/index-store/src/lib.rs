@@ -33,7 +33,7 @@ mod sql;
 mod upgrade;
 
 pub use account::Account;
-pub use bodies::Place;
+pub use bodies::{Moves, Place};
 pub use database::{Creation, Database, Layout, Misfit, State};
 pub use earlier::Lack;
 pub use hook_log::{LogCursor, LogPage, Reach};

@@ -6,7 +6,7 @@ use tollgate_client::index::refund_reference;
 use super::*;
 use crate::index::earlier_keys::from_export;
 use crate::index::transfers::{bodies_in, finish, outcome, result_of, submit};
-use crate::support::to;
+use crate::support::{new_key, to};
 
 /// Bob pays 100 for the invoice, and later 60. Returns the invoice's key, the first payment, and the request that refunds 60 of it.
 fn pay_twice(bob: &WalletCli, shop: &WalletCli, invoice: &str) -> (SecretKey, String, Value) {
@@ -124,11 +124,11 @@ fn second_payment(bob: &WalletCli, shop: &WalletCli) -> (SecretKey, String) {
 }
 
 /// As release 1.2.0 did, it leaves the sale's coin where it is.
-async fn refund_without_a_move(bob: &WalletCli<'_>, shop: &WalletCli<'_>, sale: &str) {
+async fn refund_without_a_move(bob: &WalletCli<'_>, shop: &WalletCli<'_>, sale: &str, amount: u64) {
     let (cluster, key) = (shop.cluster, shop.key());
-    let to = json!([{ "address": bob.address("address"), "amount": "90" }]);
+    let to = json!([{ "address": bob.address("address"), "amount": amount.to_string() }]);
     let reference = hex::encode(refund_reference(sale.parse().unwrap()));
-    let refund = json!({ "from": Address(key.public()), "key": "old", "to": to, "reference_hex": reference });
+    let refund = json!({ "from": Address(key.public()), "key": format!("old {sale}"), "to": to, "reference_hex": reference });
     assert_eq!(outcome(&finish(cluster, &cluster.index.as_ref().unwrap().api, &key, &refund).await), "paid");
 }
 
@@ -137,7 +137,7 @@ async fn a_refused_refund_takes_over_a_sale_that_an_old_wallet_has_refunded() {
     let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [bob, shop] = ["bob", "shop"].map(|name| WalletCli::with_1000(&cluster, name));
     let (key, sale) = second_payment(&bob, &shop);
-    refund_without_a_move(&bob, &shop, &sale).await;
+    refund_without_a_move(&bob, &shop, &sale, 90).await;
     shop.refuses(&format!("refund {sale}"), "0 of that payment is left");
     let result = finish(&cluster, &cluster.index.as_ref().unwrap().api, &key, &rest_from(&key, &sale)).await;
     assert_eq!(outcome(&result), "sale_moved refund.payment");
@@ -148,7 +148,32 @@ async fn an_invoices_key_counts_the_refund_of_an_old_wallet() {
     let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
     let [bob, shop] = ["bob", "shop"].map(|name| WalletCli::with_1000(&cluster, name));
     let (key, sale) = second_payment(&bob, &shop);
-    refund_without_a_move(&bob, &shop, &sale).await;
+    let api = &cluster.index.as_ref().unwrap().api;
+    refund_without_a_move(&bob, &shop, &sale, 90).await;
+    assert!(
+        outcome(&finish(&cluster, api, &key, &rest_from(&key, &sale)).await)
+            .starts_with("refund_exceeds_sale")
+    );
+
+    // Of this sale, the main key has refunded its own 50 and 30 more. A stranger's payment is no refund.
+    let sale = cluster.sign(&Draft::mint(1, vec![to(&key, 100), to(&shop.key(), 50)]));
+    cluster.accept_all(std::slice::from_ref(&sale)).await;
+    let (sale, buyer) = (sale.id().to_string(), new_key().public());
+    refund_without_a_move(&bob, &shop, &sale, 80).await;
+    refund_without_a_move(&shop, &bob, &sale, 5).await;
+    let mut rest = rest_from(&key, &sale);
+    rest["refund"]["address"] = json!(Address(buyer));
+    assert_eq!(outcome(&finish(&cluster, api, &key, &rest).await), "paid");
+    assert_eq!(api.get(buyer, "balance?wait_for=now").await.unwrap()["balance"], "70");
+}
+
+/// A restore can leave this: the ledger has the wallet's refund, and nothing that ties the invoice's key to the wallet.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invoices_key_without_any_receipt_counts_the_refund_of_its_wallet() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await.with_index();
+    let [bob, shop] = ["bob", "shop"].map(|name| WalletCli::with_1000(&cluster, name));
+    let (key, sale, _) = pay_twice(&bob, &shop, "a");
+    refund_without_a_move(&bob, &shop, &sale, 100).await;
     let result = finish(&cluster, &cluster.index.as_ref().unwrap().api, &key, &rest_from(&key, &sale)).await;
     known_bug("refund-without-its-receipt", "refunded twice", || {
         assert!(outcome(&result) != "paid", "the sale was refunded twice");

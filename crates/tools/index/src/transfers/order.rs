@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use sha2::{Digest, Sha256};
 use tollgate_index_store::{Account, Terms};
-use tollgate_payment::{Amount, Output, Payment, PaymentId, TransferKey};
+use tollgate_payment::{Amount, Output, Payment, PaymentId, PublicKey, TransferKey};
 
 use crate::present::Moment;
 
@@ -40,8 +40,9 @@ pub(crate) struct Order {
 #[derive(Clone, Copy)]
 pub(crate) struct Refund {
     pub id: PaymentId,
-    /// What the sale paid the owner.
+    /// What the sale paid the owner, less what its wallet has refunded of that, once that is counted.
     pub sale: u64,
+    pub counts_wallet: bool,
     /// The payee gets all that is left, whatever its amount says.
     pub is_rest: bool,
 }
@@ -71,6 +72,9 @@ pub(crate) enum Obstacle {
     Wait(&'static str),
     /// It would begin a payout or be refused, by a balance that may lack earlier payments.
     NeedsPresent,
+    /// The owner is an invoice's key, and the wallet with this main key may have refunded the sale without moving its coin.
+    /// That key may be in another database.
+    NeedsWallet(PublicKey),
     /// No part has a live body.
     Short {
         balance: u128,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use tollgate_index_store::{Account, Paid, Snapshot, Terms};
+use tollgate_index_store::{Account, Moves, Paid, Snapshot, Terms};
 use tollgate_payment::{Amount, Draft, Expiry, Input, Output, Payment, PublicKey, TransferKey};
 
 use super::book::{Book, Fate};
@@ -174,11 +174,15 @@ fn sent(body: &Payment) -> u64 {
 /// A refund must fit beside every other that may yet be accepted, and is refused only for those that are.
 async fn amount_of(
     order: &Order,
-    Refund { id, sale, is_rest }: Refund,
+    Refund { id, sale, is_rest, counts_wallet }: Refund,
     earlier: &[Want<'_>],
     book: &Book,
     snapshot: &mut Snapshot<'_>,
 ) -> Result<Result<Amount, Obstacle>> {
+    let Moves { main_key, is_sale_moved: is_moved } = snapshot.moves(order.account, id).await?;
+    if let Some(main_key) = main_key.filter(|_| !is_moved && !counts_wallet) {
+        return Ok(Err(Obstacle::NeedsWallet(main_key)));
+    }
     let mut left = sale.saturating_sub(snapshot.sent_with(order.account, &order.reference).await?);
     let rivals = earlier.iter().filter(|it| it.order.reference == order.reference);
     let mut in_doubt = rivals.fold(0u64, |sum, it| sum.saturating_add(it.amount.get()));
@@ -190,7 +194,6 @@ async fn amount_of(
             }
         }
     }
-    let is_moved = snapshot.is_moved(order.account, id).await?;
     Ok(
         match Amount::new(if is_rest { left.min(i64::MAX as u64) } else { order.sum_of(0) })
             .filter(|it| it.get() <= left)

@@ -9,13 +9,15 @@ use tokio::time::timeout;
 use tollgate_api::{ApiError, Denied};
 use tollgate_client::FoundPayment;
 use tollgate_client::index::refund_reference;
-use tollgate_index_store::{Account, NONCE_OF_THE_REST, Terms};
+use tollgate_index_store::{Account, Layout, NONCE_OF_THE_REST, Terms};
 use tollgate_payment::{Amount, MAX_REFERENCE_BYTES, Output, Payment, PublicKey, RANDOM_NONCES};
 use tollgate_proto::v1::Access;
 
 use super::{Body, Outcome, Refund, Transfer};
 use crate::api::caller::{covered_until_us, end_us};
 use crate::api::{Api, assets};
+use crate::opening::{check_ledger, within_time};
+use crate::present::Moment;
 use crate::transfers::{self, Obstacle, Order, PART_PAYEES, Part, Verdict, payees_in};
 
 const MAX_KEY_BYTES: usize = 255;
@@ -40,6 +42,8 @@ pub(super) struct Call {
     lacks_sale: bool,
     /// A time of the ledger from after the call began.
     after_us: Option<u64>,
+    /// That of its last order.
+    needed: Moment,
     /// Without one, it waits for `reason`.
     outcome: Option<Outcome>,
     reason: &'static str,
@@ -66,6 +70,7 @@ impl Call {
             sale: None,
             lacks_sale: false,
             after_us: after.map(|it| it.0).filter(|it| *it > 0),
+            needed: Moment::default(),
             outcome: None,
             reason: "",
         };
@@ -112,6 +117,7 @@ impl Call {
                 return None;
             }
         }
+        self.needed = (access.epoch, needed_us.max(self.after_us.unwrap_or(0)));
         Some(Order {
             account: self.account,
             key: self.key.clone(),
@@ -120,7 +126,7 @@ impl Call {
             payees: self.payees.clone(),
             terms: self.terms.clone(),
             refund: self.sale,
-            needed: (access.epoch, needed_us.max(self.after_us.unwrap_or(0))),
+            needed: self.needed,
             opened_us,
         })
     }
@@ -146,6 +152,7 @@ impl Call {
                 None
             }
             Obstacle::NeedsPresent => return self.learn_present(api).await,
+            Obstacle::NeedsWallet(main_key) => return self.count_wallet(api, *main_key).await.is_some(),
             Obstacle::Short { balance } if verdict.end_of_gaps().is_some() => {
                 Some(self.wait_for_money(*balance, &verdict.parts))
             }
@@ -255,6 +262,31 @@ impl Call {
         self.after_us.is_some()
     }
 
+    /// Takes off the sale what this key has refunded beyond its own part. That is final, since today's wallet moves the coin
+    /// before it refunds more. `None` if the call must wait.
+    async fn count_wallet(&mut self, api: &Api, main_key: PublicKey) -> Option<()> {
+        let (sale, account) = (self.sale.as_mut()?, Account { owner: main_key, ..self.account });
+        self.reason = NO_CLUSTER;
+        let Ok(FoundPayment::Accepted { signed, .. }) = api.client.payment(sale.id).await else {
+            return None;
+        };
+        self.reason = "the index has yet to read the refunds of the wallet that has this invoice's key";
+        let number = Layout::database_of(&main_key, api.index.databases.len());
+        let read = async {
+            let mut snapshot = api.index.databases[number].snapshot(account).await?;
+            check_ledger(&api.index, &snapshot.state)?;
+            let has_all = (snapshot.state.epoch, snapshot.complete_until_us) >= self.needed
+                && snapshot.has_every_key().await?;
+            let refunded = snapshot.sent_with(account, &self.reference).await?;
+            snapshot.close().await.map(|()| has_all.then_some(refunded))
+        };
+        let warn = |error: &anyhow::Error| tracing::warn!("cannot count a wallet's refunds: {error:#}");
+        let refunded = within_time(number, read).await.inspect_err(warn).ok()??;
+        let beyond = refunded.saturating_sub(signed.payment().paid_to(main_key, account.asset));
+        (sale.sale, sale.counts_wallet) = (sale.sale.saturating_sub(beyond), true);
+        Some(())
+    }
+
     /// It leaves the sale unknown if the cluster does not answer.
     async fn read_sale(&mut self, api: &Api, refund: Refund, access: &Access) -> Result<(), ApiError> {
         if self.sale.is_some() {
@@ -284,6 +316,7 @@ impl Call {
         self.sale = Some(transfers::Refund {
             id: refund.payment,
             sale: sale.get(),
+            counts_wallet: false,
             is_rest: refund.amount.is_none(),
         });
         Ok(())
