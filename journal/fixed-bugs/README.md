@@ -381,6 +381,7 @@
 - [In Go, a refund of zero refunded the whole sale](go-refund-of-zero.md)
 - [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [An invoice that was paid in two outputs could not be received](invoice-in-two-outputs.md)
+- [An invoice's key did not count the refunds of a wallet that the ledger tied it to](invoice-key-ignored-its-wallet.md)
 - [Go and TypeScript could not submit 2 MB over a link of 2 Mbit/s](list-on-a-narrow-link.md)
 - [Three small faults of the SDKs: the wrong index, an unmarked seizure, and a payee who failed a batch](local-index-for-a-named-cluster.md)
 - [After a restore, the wallet went by payments that were lost](lost-invoice-was-called-paid.md)
@@ -479,6 +480,7 @@
 - [A slow store never got a webhook's record](slow-store-got-no-webhooks.md)
 - [A slow store's log of webhooks was read in part, in vain, or not at all](slow-store-was-read-in-part.md)
 - [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
+- [A removed webhook returned if a store failed in the middle of its log](store-fails-amid-its-log.md)
 - [A payout began without the money, and four other faults of transfers](transfers-under-test.md)
 - [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)

@@ -62,7 +62,7 @@
 - [A quiet audit compares only the sum of all assets](quiet-audit-mixes-assets.md)
 - [Racing appends can make a page of a locker that no client reads](racing-appends-make-a-huge-page.md)
 - [A reader of the feed that falls into the archive on a busy shard never catches up](reader-never-catches-up.md)
-- [An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt](refund-without-its-receipt.md)
+- [An invoice's key can refund a sale again, if the ledger has the wallet's refund and no receipt from that key](refund-without-its-receipt.md)
 - [A flood of one shop's refunds stops the transfers of all others](refunds-stop-others-transfers.md)
 - [A sale can be refunded too much](refunds-that-the-index-cannot-count.md)
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
@@ -88,7 +88,6 @@
 - [Several smaller faults are known from reading](smaller-faults.md)
 - [A snapshot of a large shard can take a node past its memory limit](snapshot-passes-the-memory-limit.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
-- [A removed webhook can return if a store fails in the middle of its log](store-fails-amid-its-log.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [After a minute, the planner splits a busy sweep's slot, and the chain slows to a few hundred links a second for good](sweep-chain-is-cut.md)
 - [The target for speed is missed](target-is-missed.md)
