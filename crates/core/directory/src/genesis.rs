@@ -153,12 +153,14 @@ impl Genesis {
         Ok(Self { witnesses, witness_disks, founding_rosters, ..self })
     }
 
-    /// Replaces the founding shards by at least as many others, which take the same nodes and witnesses in turn.
+    /// Replaces the founding shards by at least as many others, which take the same nodes and witnesses. Neighbours stay
+    /// together, since a restored node reads the stream that they have split from.
     pub fn set_ranges(&mut self, ranges: &[IdRange]) {
         assert!(ranges.len() >= self.shards.len(), "every node keeps a shard");
         let (earlier, rosters) = (std::mem::take(&mut self.shards), self.rosters());
         self.founding_rosters.retain(|group, _| *group == GroupId::DIRECTORY);
-        for (number, (&range, seats)) in ranges.iter().zip(earlier.iter().cycle()).enumerate() {
+        for (number, &range) in ranges.iter().enumerate() {
+            let seats = &earlier[number * earlier.len() / ranges.len()];
             let group = GroupId::shard(range.first, (number % LANE_KEYS) as u8);
             self.founding_rosters.extend(rosters.get(&seats.group).map(|roster| (group, roster.clone())));
             self.shards.push(Route { group, range, ..seats.clone() });

@@ -1,6 +1,6 @@
 //! Copying an archive for a restore. The old stores may be given up afterwards, so the copy is whole, or it fails.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -14,18 +14,38 @@ const COPIES_AT_ONCE: usize = 16;
 /// That of a stream's folder below `epochs`.
 const STREAM_DEPTH: usize = 3;
 
-impl Archive {
-    /// Gives `target` each file of the ledger and its exports that any of the `sources` has.
-    pub async fn copy_all(sources: &[Self], target: &Store, on_file: impl Fn()) -> Result<()> {
+/// Gives stores each file of the ledger and its exports that any of its sources has. It lists each source once.
+pub struct Copier<'a> {
+    sources: &'a [Archive],
+    /// By folder, the sizes of each source's files.
+    listed: BTreeMap<&'static str, Vec<BTreeMap<String, u64>>>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn of(sources: &'a [Archive]) -> Self {
+        Self { sources, listed: BTreeMap::new() }
+    }
+
+    /// If the `target` is one of the sources, `own` is its place among them.
+    pub async fn fill(&mut self, target: &Store, own: Option<usize>, on_file: impl Fn()) -> Result<()> {
+        let sources = self.sources;
         for name in [names::MANIFEST, &names::epoch(0)] {
             copy_file(sources, name, target).await?;
         }
-        let copy = Self::open(target.clone(), sources[0].ledger(), 0, ArchiveLimits::default()).await?;
+        let copy = Archive::open(target.clone(), sources[0].ledger(), 0, ArchiveLimits::default()).await?;
         for folder in [names::EPOCHS, EXPORTS] {
-            let held = sizes(&copy, folder).await?;
-            let listed = try_join_all(sources.iter().map(|source| sizes(source, folder))).await?;
-            let listed = listed.into_iter().flatten().filter(|(name, size)| held.get(name) != Some(size));
-            let differing = BTreeSet::from_iter(listed.map(|(name, _)| name));
+            let listed = &*match self.listed.entry(folder) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => {
+                    place.insert(try_join_all(sources.iter().map(|source| sizes(source, folder))).await?)
+                }
+            };
+            let held = match own {
+                Some(own) => &listed[own],
+                None => &sizes(&copy, folder).await?,
+            };
+            let listed = listed.iter().flatten().filter(|(name, size)| held.get(*name) != Some(size));
+            let differing = BTreeSet::from_iter(listed.map(|(name, _)| name.clone()));
             let copies = stream::iter(&differing).map(async |name| match held.contains_key(name) {
                 true => mend_file(sources, name, &copy).await,
                 false => copy_file(sources, name, target).await,

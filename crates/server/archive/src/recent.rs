@@ -179,7 +179,7 @@ async fn relevance(
     time: u64,
     ranges: &[IdRange],
 ) -> Result<Option<Relevance>> {
-    let Some((head, _)) = archive.read_head(name).await? else { return Ok(None) };
+    let Some((head, _)) = archive.read_head::<Accepted>(name).await? else { return Ok(None) };
     let index = table::decode_index::<Accepted>(name, archive.ledger(), &head)?;
     // One that is damaged, or ends beyond the head, only costs a read of the rows.
     let Ok(Some(Reach { latest, spent })) = index.reach(name, archive.ledger(), &head) else {

@@ -168,6 +168,7 @@ impl Row for AcceptedId {
 
 impl Row for CoinRow {
     type Header = CoinFileName;
+    const FIRST_READ_BYTES: u64 = 24 << 10;
 
     fn schema() -> &'static SchemaDescriptor {
         &COINS

@@ -44,6 +44,8 @@ pub(crate) trait Row: Sized {
     /// The metadata that identifies a file of this kind.
     type Header: BorshSerialize + BorshDeserialize + Copy;
     const VERSION: u32 = frame::FORMAT_VERSION;
+    /// Enough for the index of a usual file, so that one read usually fetches it.
+    const FIRST_READ_BYTES: u64 = 16 << 10;
 
     fn schema() -> &'static SchemaDescriptor;
     /// The only name under which a file with this header may be found.

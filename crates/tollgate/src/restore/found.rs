@@ -51,7 +51,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
-    let PlanFile { mut stores, store_ids, followers, last_probes, witnesses, plan } = PlanFile::read(path)?;
+    let PlanFile { mut stores, store_ids, followers, last_probes, witnesses, counted, plan } =
+        PlanFile::read(path)?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
         "{} is not the plan with that hash; it has been changed or made again",
@@ -78,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;
     let mut old = OldEpoch::open(old, Some(plan.epoch)).await?;
-    old.workers = args.workers.count();
+    old.share_among(args.workers.count());
     // Rival restores see each other's claims only in the very stores that their plans named.
     ensure!(
         store_ids.is_empty() || store_ids == old.store_ids().await?,
@@ -86,7 +87,8 @@ pub async fn run(args: Args) -> Result<()> {
     );
     add_followers(&mut old, &followers).await?;
     plan.shape(&old, genesis);
-    let mut founding = Founding::prepare((&old, &plan), genesis, &args.files.scratch).await?;
+    let mut founding =
+        Founding::prepare((&old, &plan), genesis, counted.as_ref(), &args.files.scratch).await?;
     cluster.check_stores().await?;
     if let Some(then) = last_probes {
         founding.has_old_node_run = old.last_probes().await?.iter().zip(&then).any(|(now, then)| now > then);

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_archive::Store;
 use tollgate_node::ArchiveLocation;
 use tollgate_process::LogFormat;
-use tollgate_restore::{OldEpoch, Plan};
+use tollgate_restore::{Counted, OldEpoch, Plan};
 
 use crate::follow::FollowerStore;
 
@@ -64,6 +64,9 @@ struct PlanFile {
     /// The old `admin` folder, and the addresses of the witnesses that have answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     witnesses: Option<(PathBuf, Vec<String>)>,
+    /// What `--retire` has found of the coins, if it had workers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    counted: Option<Counted>,
     plan: Plan,
 }
 

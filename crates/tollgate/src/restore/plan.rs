@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
     let old = async { OldEpoch::open(open_all(&locations)?, None).await };
     let mut old =
         old.await.context("every store must answer; if one is lost, name the others with --archive")?;
-    old.workers = args.workers.count();
+    old.share_among(args.workers.count());
     let followers = args.follower.iter().map(|name| FollowerStore::new(name, &args.follower_option));
     let followers = followers.collect::<Result<Vec<_>>>()?;
     add_followers(&mut old, &followers).await?;
@@ -99,7 +99,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
 
     let last_probes = if args.old_cluster_is_stopped { Some(old.last_probes().await?) } else { None };
-    let mut witnesses = None;
+    let (mut witnesses, mut counted) = (None, None);
     let plan = if args.drill {
         make(OldCluster::LeftRunning, &Testimony::default()).await?
     } else {
@@ -118,7 +118,7 @@ pub async fn run(args: Args) -> Result<()> {
         } else if args.retire || args.old_cluster_is_stopped {
             eprintln!("Checking that the archive can be restored, before anything is retired.");
             let trial = make(OldCluster::LeftRunning, succession.testimony()).await?;
-            trial.check_coins(&old, &args.files.scratch).await?;
+            counted = trial.check_coins(&old, &args.files.scratch).await?;
             succession.take_over().await?;
             make(old_cluster, succession.testimony()).await?
         } else {
@@ -135,8 +135,15 @@ pub async fn run(args: Args) -> Result<()> {
         plan
     };
     let store_ids = if args.drill { Vec::new() } else { old.store_ids().await? };
-    let file =
-        PlanFile { stores: args.stores.settings()?, store_ids, followers, last_probes, witnesses, plan };
+    let file = PlanFile {
+        stores: args.stores.settings()?,
+        store_ids,
+        followers,
+        last_probes,
+        witnesses,
+        counted,
+        plan,
+    };
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     report(plan, args.until);

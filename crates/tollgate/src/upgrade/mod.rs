@@ -201,7 +201,7 @@ impl Upgrade {
         let (old, complete) = (self.old_epoch().await?, (&proof.contents, Timestamp(proof.time_us)));
         let plan = Plan::of_complete_archive(&old, complete, self.ledger.issuer, &self.scratch).await?;
         plan.shape(&old, &mut genesis);
-        let founding = Founding::prepare((&old, &plan), &genesis, &self.scratch).await?;
+        let founding = Founding::prepare((&old, &plan), &genesis, None, &self.scratch).await?;
         founding.write(&self.stores, "upgrade").await?;
         Ok(encode_genesis(&genesis))
     }

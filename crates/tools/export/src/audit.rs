@@ -39,7 +39,7 @@ impl AuditRecord {
 
 /// Checks that each spend since the latest export has its coin, and that the coins that are left add up.
 pub async fn audit_books(crew: &Crew) -> Result<Books> {
-    Ok(count_coins(crew, crew.source().lowest_watermark().await?, None).await?.0)
+    Ok(count_coins(crew, crew.lowest_watermark().await?, None).await?.0)
 }
 
 /// Also checks every hash and signature since the `earlier` audit, or else since the ledger began. The coins must be just those
@@ -51,7 +51,7 @@ pub async fn audit_since(
     earlier: Option<AuditRecord>,
 ) -> Result<AuditRecord> {
     let source = crew.source();
-    let (ledger, time) = (Ledger { id: source.ledger(), issuer }, source.lowest_watermark().await?);
+    let (ledger, time) = (Ledger { id: source.ledger(), issuer }, crew.lowest_watermark().await?);
     if earlier.as_ref().is_some_and(|it| it.ledger != ledger || !source.passes(it.reached.stamp(), time)) {
         return Err(Error::OtherHistory);
     }

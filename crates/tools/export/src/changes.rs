@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, future::RemoteHandle, stream};
+use futures::{StreamExt, future::RemoteHandle, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
@@ -160,55 +160,81 @@ impl Sorter {
             sender.try_send(self.sift(rows, &mut changes)).expect("it has room");
         }
         let needed = self.step.from.streams.iter().copied().filter(|it| self.rows.needs(it));
-        let places = Vec::from_iter(needed.skip(share).step_by(shares));
-        let sorter = self.clone();
-        let read = move |place| spawn(sorter.clone().read(place, sender.clone()));
-        let reading =
-            stream::iter(places).map(read).buffer_unordered(STREAMS_AT_ONCE).try_collect::<Vec<_>>();
+        let reading = self.clone().read_all(needed.skip(share).step_by(shares).collect(), sender);
         let (read, runs) = tokio::try_join!(spawn(reading), write_runs(batches, &self.sink))?;
-        read.into_iter().for_each(|it| changes.add(it));
+        changes.add(read);
         Ok(Changes { runs, ..changes })
     }
 
-    /// Reads a stream and those that split from it. Its `streams` say where the next step begins in each.
-    async fn read(self: Arc<Self>, first: Place, batches: mpsc::Sender<Vec<CoinRow>>) -> Result<Changes> {
-        let (after, to, ledger) = (self.step.from.time, self.step.to, self.ledger);
-        let (mut waiting, mut changes) = (vec![first], Changes::default());
-        while let Some(place) = waiting.pop() {
-            let mut walk = Walk::begin(&self.source.stores, &self.step.from, place).await?;
-            let (mut first_unfinished, mut next) = (None, self.fetch(walk.place));
-            while let Some(fetching) = next {
-                let start @ Place { cursor, watermark } = walk.place;
-                let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
-                let Segment { header, mut payments } = match fetching.await? {
-                    None if to == u64::MAX => break,
-                    segment => segment.ok_or(incomplete)?,
-                };
-                // The hash chain covers the rows' timestamps, but not the header's.
-                let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
-                waiting.extend(walk.pass(&SegmentHeader { earliest, ..header }).await?);
-                next = self.fetch(walk.place);
-                if payments.iter().any(|it| it.timestamp > to) {
-                    first_unfinished.get_or_insert(start);
+    /// Reads these streams and those that split from them. Its `streams` say where the next step begins in each.
+    async fn read_all(
+        self: Arc<Self>,
+        firsts: Vec<Place>,
+        batches: mpsc::Sender<Vec<CoinRow>>,
+    ) -> Result<Changes> {
+        let (found, mut waiting) = mpsc::unbounded_channel();
+        firsts.into_iter().for_each(|place| _ = found.send(place));
+        let (mut running, mut changes) = (FuturesUnordered::new(), Changes::default());
+        while !(running.is_empty() && waiting.is_empty()) {
+            tokio::select! {
+                Some(place) = waiting.recv(), if running.len() < STREAMS_AT_ONCE => {
+                    running.push(spawn(self.clone().read(place, found.clone(), batches.clone())));
                 }
-                payments.retain(|it| after < it.timestamp && it.timestamp <= to);
-                let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
-                let sorter = self.clone();
-                let (rows, sums) = compute(move || sorter.rows_of(payments, ledger)).await?;
-                changes.add(sums);
-                // If the receiver has gone, its error ends the share.
-                _ = batches.send(rows).await;
+                Some(read) = running.next() => changes.add(read?),
             }
-            changes.streams.push(first_unfinished.unwrap_or(walk.place));
         }
+        Ok(changes)
+    }
+
+    /// Reads one stream, and sends those that split from it to `found`.
+    async fn read(
+        self: Arc<Self>,
+        place: Place,
+        found: mpsc::UnboundedSender<Place>,
+        batches: mpsc::Sender<Vec<CoinRow>>,
+    ) -> Result<Changes> {
+        let (after, to, ledger) = (self.step.from.time, self.step.to, self.ledger);
+        let mut changes = Changes::default();
+        let mut walk = Walk::begin(&self.source.stores, &self.step.from, place).await?;
+        let (mut first_unfinished, mut next) = (None, self.fetch(walk.place));
+        while let Some(fetching) = next {
+            let start @ Place { cursor, watermark } = walk.place;
+            let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
+            let Segment { header, mut payments } = match fetching.await? {
+                None if to == u64::MAX => break,
+                segment => segment.ok_or(incomplete)?,
+            };
+            // The hash chain covers the rows' timestamps, but not the header's.
+            let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
+            if let Some(new) = walk.pass(&SegmentHeader { earliest, ..header }).await? {
+                _ = found.send(new);
+            }
+            next = self.fetch(walk.place);
+            if payments.iter().any(|it| it.timestamp > to) {
+                first_unfinished.get_or_insert(start);
+            }
+            payments.retain(|it| after < it.timestamp && it.timestamp <= to);
+            let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
+            let sorter = self.clone();
+            let (rows, sums) = compute(move || sorter.rows_of(payments, ledger)).await?;
+            changes.add(sums);
+            // If the receiver has gone, its error ends the share.
+            _ = batches.send(rows).await;
+        }
+        changes.streams.push(first_unfinished.unwrap_or(walk.place));
         Ok(changes)
     }
 
     /// Begins to read the segment at `place`, if the step needs it. It is then on its way while the one before is sorted.
     fn fetch(&self, place: Place) -> Option<RemoteHandle<Result<Option<Segment>>>> {
-        let source = self.source.clone();
-        (place.watermark < self.step.to && self.rows.needs(&place))
-            .then(|| spawn(async move { source.segment_at(&place.cursor).await }))
+        let (stores, is_due) = (self.source.stores.clone(), self.step.to != u64::MAX);
+        let fetch = async move {
+            Ok(match is_due {
+                true => stores.find_due(|it| it.segment_at(&place.cursor)).await?,
+                false => stores.find(|it| it.segment_at(&place.cursor)).await?,
+            })
+        };
+        (place.watermark < self.step.to && self.rows.needs(&place)).then(|| spawn(fetch))
     }
 
     fn rows_of(

@@ -15,14 +15,15 @@ use tollgate_topology::IdRange;
 
 use crate::changes::{Changes, Rows, Sorter, Step};
 use crate::digest::{Digest, DigestKey};
-use crate::manifest::Run;
+use crate::manifest::{Frontier, Run};
 use crate::merge::Merge;
 use crate::run::Sink;
 use crate::seals::Expired;
+use crate::serials::Stretch;
 use crate::stores::Stores;
 use crate::tasks::spawn;
-use crate::unspent::Request;
-use crate::{IdWindow, Limits, Outline, Result, Slice, Source, Tally, Unspent};
+use crate::unspent::{Request, span_of};
+use crate::{IdWindow, Limits, Outline, Result, Slice, Source, Tally, Unspent, walk};
 
 pub(crate) const CHORE_SUFFIX: &str = ".chore.json";
 /// The files of chores have this in place of an epoch, and the time at which their command began. So no manifest outdates them.
@@ -55,13 +56,16 @@ pub(crate) struct Chore {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Task {
+    /// Follows the streams to their ends, by the heads of their segments.
+    Follow { from: Frontier, shares: usize },
     /// Sorts the step's spends.
     Spends { step: Step, shares: usize },
     /// Checks the step's signatures, and takes the digest of its coins and spends.
     Verify { step: Step, shares: usize, ledger: Ledger, key: DigestKey },
-    /// Counts each range of each share, less the coins that `spent` spends.
-    Count {
+    /// Counts each range of each share, less the coins that `spent` spends. The shares also divide the `stretches`.
+    CountCoins {
         outline: Box<Outline>,
+        stretches: Vec<Stretch>,
         shares: Vec<Vec<IdRange>>,
         spent: Run,
         window: Option<IdWindow>,
@@ -85,6 +89,9 @@ pub(crate) struct Share {
     pub absent: Vec<PaymentId>,
     /// The payments among which the `counts` have sought their IDs.
     pub candidates: u64,
+    /// Summed over all shares, it must be the same.
+    #[serde(default)]
+    pub by_serials: u64,
     pub ids: u64,
     /// With its timestamp.
     pub first_repeat: Option<(u64, PaymentId)>,
@@ -92,7 +99,7 @@ pub(crate) struct Share {
 }
 
 /// What a range of IDs has.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize, derive_more::AddAssign)]
 pub struct Count {
     pub tally: Tally,
     /// The accepted IDs in the window.
@@ -113,8 +120,10 @@ pub(crate) struct Bench {
 impl Chore {
     pub fn shares(&self) -> usize {
         match &self.task {
-            Task::Spends { shares, .. } | Task::Verify { shares, .. } => *shares,
-            Task::Count { shares, .. } => shares.len(),
+            Task::Follow { shares, .. } | Task::Spends { shares, .. } | Task::Verify { shares, .. } => {
+                *shares
+            }
+            Task::CountCoins { shares, .. } => shares.len(),
             Task::Seek { shares, .. }
             | Task::CountIds { shares, .. }
             | Task::FindRepeats { shares, .. }
@@ -134,20 +143,30 @@ impl Chore {
         (0..self.shares()).filter(|share| share % self.workers == worker).collect()
     }
 
-    /// Leaves the result of each share in the commons. It drops a share once that result is there, or the chore is over.
-    pub async fn work_on(self: &Arc<Self>, bench: &Bench, shares: Vec<usize>) -> Result<()> {
+    /// Leaves the result of each share in the commons. It drops a share once that result is there, or the chore is over. It gives
+    /// `on_done` the others.
+    pub async fn work_on(
+        self: &Arc<Self>,
+        bench: &Bench,
+        shares: Vec<usize>,
+        on_done: impl Fn(usize),
+    ) -> Result<()> {
         let work = |share| spawn(self.clone().do_once(bench.clone(), share));
-        stream::iter(shares).map(work).buffer_unordered(bench.limits.tasks).try_collect().await
+        let mut outcomes = stream::iter(shares).map(work).buffer_unordered(bench.limits.tasks);
+        while let Some(done) = outcomes.try_next().await? {
+            done.into_iter().for_each(&on_done);
+        }
+        Ok(())
     }
 
-    async fn do_once(self: Arc<Self>, bench: Bench, share: usize) -> Result<()> {
+    async fn do_once(self: Arc<Self>, bench: Bench, share: usize) -> Result<Option<usize>> {
         let (name, source) = (self.share_file(share), &bench.source);
         let has = async |name: String| {
             source.read_json::<serde::de::IgnoredAny>(&name).await.map(|it| it.is_some())
         };
         let is_needed = async || Result::<_>::Ok(!has(name.clone()).await? && has(self.file()).await?);
         if !is_needed().await? {
-            return Ok(());
+            return Ok(None);
         }
         // Otherwise a slow worker would also be late for the next chore.
         let overtaken = async {
@@ -158,9 +177,10 @@ impl Chore {
         };
         let result = tokio::select! {
             result = self.clone().do_share(bench.clone(), share) => result?,
-            () = overtaken => return Ok(()),
+            () = overtaken => return Ok(None),
         };
-        Ok(source.stores.write(&Encoded::json(source.ledger(), name, &result)).await?)
+        source.stores.write(&Encoded::json(source.ledger(), name, &result)).await?;
+        Ok(Some(share))
     }
 
     pub async fn do_share(self: Arc<Self>, bench: Bench, number: usize) -> Result<Share> {
@@ -168,6 +188,14 @@ impl Chore {
         let stamp = Stamp::of_file(&self.name).unwrap_or_else(new_stamp);
         let (sink, mut share) = (Sink { stores: commons.clone(), stamp, limits }, Share::default());
         match &self.task {
+            Task::Follow { from, shares } => {
+                let firsts = Vec::from_iter(from.streams.iter().copied().skip(number).step_by(*shares));
+                // A worker may know a store that the command was told to do without.
+                share.changes.streams = match source.stores.holding(&self.file()).await {
+                    Some(stores) => walk::ends_of(&stores, from, firsts, u64::MAX, 0).await?,
+                    None => firsts,
+                };
+            }
             Task::Spends { step, shares } => {
                 let sorter = Sorter::new(&source, step.clone(), sink, Rows::Spends);
                 share.changes = Arc::new(sorter).sort(number, *shares).await?;
@@ -178,13 +206,12 @@ impl Chore {
                 let sorter = sorter.verifying(*ledger).await?;
                 share.changes = Arc::new(sorter).sort(number, *shares).await?;
             }
-            Task::Count { outline, shares, spent, window, key } => {
+            Task::CountCoins { outline, stretches, shares, spent, window, key } => {
                 let ranges = &shares[number];
-                let whole = IdRange { first: ranges[0].first, last: ranges[ranges.len() - 1].last };
                 // The shares themselves keep the cores busy.
                 let (time, limits) = (outline.end.frontier.time, Limits { tasks: 1, ..limits });
                 let request = Request {
-                    slice: Slice { ranges: [whole].into(), window: *window },
+                    slice: Slice { ranges: [span_of(ranges)].into(), window: *window },
                     outline: Some(((**outline).clone(), commons.clone())),
                     spent: Some((commons, spent.clone())),
                     ..Request::new(&source, time, &scratch, limits)
@@ -199,6 +226,7 @@ impl Chore {
                     share.counts.push(Count { tally: coins.tally(), ..count });
                 }
                 share.candidates += unspent.sorted_candidates().await;
+                share.by_serials = source.count_by_serials(stretches, number, shares.len()).await?;
             }
             Task::Seek { sought, shares, window, time } => {
                 let (range, mut absent) = (shares[number], BTreeSet::new());

@@ -2,7 +2,8 @@
 //!
 //! Alone, the process writes only to its scratch folder. With workers, it is worker 0 of each [chore](crate::chore), and passes
 //! the work through `exports/`. It races any worker that is late or fails, and so meets every error itself. The first result counts, and
-//! the other process drops that share. So it need not tell a slow worker from a dead one.
+//! the other process drops that share. So it need not tell a slow worker from a dead one. If it has won a race, it begins that worker's
+//! next shares at once.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tollgate_archive::Store;
@@ -20,21 +22,28 @@ use tollgate_topology::IdRange;
 use crate::changes::{Step, write_run};
 use crate::chore::{Bench, Chore, Count, Share, Task, new_stamp};
 use crate::digest::DigestKey;
-use crate::manifest::{Manifest, Run};
+use crate::manifest::{Frontier, Manifest, Run};
 use crate::run::Sink;
 use crate::stores::Stores;
 use crate::tasks::spawn;
-use crate::{Error, IdWindow, Limits, Outline, Result, Source, Violation, Worker, tidy};
+use crate::unspent::span_of;
+use crate::{Error, IdWindow, Limits, Outline, Result, Source, Violation, Worker, tidy, walk};
 
 /// A share sorts about this many coins at most, unless one range has more. That bounds its scratch folder.
-const SHARE_COINS: u64 = 3 << 24;
+const SHARE_COINS: u64 = 1 << 26;
 const LOOK_FOR_SHARES_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Crew {
+    /// For what the process reads by itself. It does its shares at the `bench`, as one of a crowd.
+    source: Source,
     bench: Bench,
     workers: usize,
     patience: Duration,
     stamp: Stamp,
+    /// The workers whose shares of the last chore this process has done.
+    overtaken: Mutex<BTreeSet<usize>>,
+    /// How far the workers have followed the streams.
+    followed: Mutex<Option<Frontier>>,
     /// It holds the commons of a crew of one.
     _folder: Option<TempDir>,
 }
@@ -42,19 +51,64 @@ pub struct Crew {
 impl Crew {
     /// The process is the first of `workers`, whose number it ignores.
     pub async fn new(source: &Source, workers: Worker, scratch: &Path, limits: Limits) -> Result<Self> {
-        let source = &if workers.count == 1 { source.clone() } else { source.as_reader(0) };
+        let (source, reader) = match workers.count {
+            1 => (source.clone(), source.clone()),
+            _ => (source.patient(), source.as_reader(0)),
+        };
         let (commons, _folder) = match workers.count {
             1 => Stores::scratch(source.ledger(), scratch)
                 .await
                 .map(|(stores, folder)| (stores, Some(folder)))?,
-            _ => (source.stores.clone(), None),
+            _ => (reader.stores.clone(), None),
         };
-        let bench = Bench { source: source.clone(), commons, scratch: scratch.into(), limits };
-        Ok(Self { bench, workers: workers.count, patience: workers.patience, stamp: new_stamp(), _folder })
+        let bench = Bench { source: reader, commons, scratch: scratch.into(), limits };
+        let (Worker { count: workers, patience, .. }, (overtaken, followed)) = (workers, Default::default());
+        Ok(Self { source, bench, workers, patience, stamp: new_stamp(), overtaken, followed, _folder })
     }
 
     pub(crate) fn source(&self) -> &Source {
-        &self.bench.source
+        &self.source
+    }
+
+    /// Like [`Source::lowest_watermark`].
+    pub(crate) async fn lowest_watermark(&self) -> Result<u64> {
+        self.reach(&self.source.exported_until(u64::MAX).await?).await
+    }
+
+    /// The same, by the streams of these stores alone. An export may have been made from a store that had more.
+    pub async fn lowest_stream_watermark(&self) -> Result<u64> {
+        let mut from = self.source.exported_until(u64::MAX).await?;
+        loop {
+            let claimed = self.reach(&from).await?;
+            if from.time == 0 {
+                return Ok(claimed);
+            }
+            match self.source.visit_payments(IdRange::ALL, claimed..=claimed, drop).await {
+                Err(Error::Incomplete { watermark, .. }) => {
+                    from = self.source.exported_until(watermark.min(from.time - 1)).await?
+                }
+                read => return read.map(|_| claimed),
+            }
+        }
+    }
+
+    /// Like [`walk::reach`] to the ends. The workers only give this process a start, so it alone says that a stream goes no further.
+    async fn reach(&self, from: &Frontier) -> Result<u64> {
+        // After a start from a backup, a place does not hold all that its reader knew.
+        if self.workers == 1 || self.source.went_back().await? {
+            return walk::reach(&self.source.stores, from, u64::MAX, 0).await;
+        }
+        let known = self.followed.lock().clone().filter(|it| it.time == from.time);
+        let start = match known {
+            Some(start) => start,
+            None => {
+                let shares = from.streams.len().min(self.workers);
+                let shares = self.run(Task::Follow { from: from.clone(), shares }).await?;
+                Frontier { streams: shares.into_iter().flat_map(|it| it.changes.streams).collect(), ..*from }
+            }
+        };
+        *self.followed.lock() = Some(start.clone());
+        walk::reach(&self.source.stores, &start, u64::MAX, 0).await
     }
 
     /// The ledger at `time`, which must not be above the lowest watermark. It reads the payments since the last manifest.
@@ -134,11 +188,16 @@ impl Crew {
         let firsts = BTreeSet::from_iter(streams.map(|it| it.cursor.shard()));
         let shares = group(ranges, self.shares_for((unsorted / SHARE_COINS) as usize), &firsts);
         let shares = shares.into_iter().map(Vec::from).collect();
-        let task = Task::Count { outline: outline.clone().into(), shares, spent, window, key };
+        let stretches = match window {
+            Some(window) => self.source.stretches(window.after, outline.end.frontier.time).await?,
+            None => Vec::new(),
+        };
+        let task =
+            Task::CountCoins { outline: outline.clone().into(), stretches, shares, spent, window, key };
         let shares = self.run(task).await?;
         if let Some(IdWindow { after, .. }) = window {
             // The nodes find their IDs by the same code, so that they agree proves nothing.
-            let by_serials = self.source().count_by_serials(after, outline.end.frontier.time).await?;
+            let by_serials = shares.iter().map(|it| it.by_serials).sum();
             let read = shares.iter().map(|it| it.candidates).sum();
             if read != by_serials {
                 return Err(Violation::Miscounted { after, read, by_serials }.into());
@@ -177,9 +236,8 @@ impl Crew {
 
     /// Joins neighbours among the `ranges` into shares.
     fn spans_of(&self, ranges: &[IdRange]) -> Vec<IdRange> {
-        let span = |it: &[IdRange]| IdRange { first: it[0].first, last: it[it.len() - 1].last };
         let firsts = self.source().epoch().roots.iter().map(|it| it.range.first).collect();
-        group(ranges, self.shares_for(0), &firsts).into_iter().map(span).collect()
+        group(ranges, self.shares_for(0), &firsts).into_iter().map(span_of).collect()
     }
 
     pub(crate) fn shares_of(&self, step: &Step) -> usize {
@@ -230,14 +288,19 @@ impl Crew {
                 (0..chore.shares()).filter(|it| !done.contains(&chore.share_file(*it))).collect(),
             )
         };
-        chore.work_on(&self.bench, chore.shares_of(0)).await?;
-        // The others may have smaller machines, so it waits for as long as results keep coming.
-        let (patience, mut late) = (began.elapsed().max(self.patience), left().await?);
-        let mut deadline = Instant::now() + patience;
-        while !late.is_empty() && Instant::now() < deadline {
+        let absent = std::mem::take(&mut *self.overtaken.lock());
+        let note =
+            |share: usize| self.overtaken.lock().extend(Some(share % self.workers).filter(|it| *it != 0));
+        let own = Vec::from_iter([0].into_iter().chain(absent).flat_map(|it| chore.shares_of(it)));
+        let others = (chore.shares() - own.len()).max(1) as u32;
+        chore.work_on(&self.bench, own, note).await?;
+        // The others may have smaller machines, so it waits for as long as results keep coming. The fewer are left, the less likely
+        // is that the cause.
+        let (took, mut late, mut last_came) = (began.elapsed(), left().await?, Instant::now());
+        while !late.is_empty() && last_came.elapsed() < self.patience.max(took * late.len() as u32 / others) {
             sleep(LOOK_FOR_SHARES_EVERY).await;
             if std::mem::replace(&mut late, left().await?).len() > late.len() {
-                deadline = Instant::now() + patience;
+                last_came = Instant::now();
             }
         }
         if !late.is_empty() {
@@ -252,7 +315,7 @@ impl Crew {
                 }
             };
             tokio::select! {
-                outcome = chore.work_on(&self.bench, late) => outcome?,
+                outcome = chore.work_on(&self.bench, late, note) => outcome?,
                 () = all_done => {}
             }
         }

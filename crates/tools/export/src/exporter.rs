@@ -100,7 +100,9 @@ impl Exporter {
             let (commons, scratch) = (source.stores.clone(), self.scratch.clone());
             let (shares, began) = (chore.shares_of(self.worker.number), Instant::now());
             let count = shares.len();
-            Arc::new(chore).work_on(&Bench { source, commons, scratch, limits: self.limits }, shares).await?;
+            Arc::new(chore)
+                .work_on(&Bench { source, commons, scratch, limits: self.limits }, shares, drop)
+                .await?;
             tracing::info!("did {count} shares of {name} in {:.1?}", began.elapsed());
             Ok(())
         };

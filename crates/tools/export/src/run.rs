@@ -82,10 +82,11 @@ impl RunReader {
         let task = spawn(async move {
             for CoinFile { name, .. } in files {
                 let mut groups =
-                    or_lost(&name, stores.find(|it| it.exports().open_coins(&name, range)).await)?;
+                    or_lost(&name, stores.find_due(|it| it.exports().open_coins(&name, range)).await)?;
                 while let Some(taken) = groups.take(chunk_bytes as u64) {
                     let Ok(slot) = sender.reserve().await else { return Ok(()) };
-                    let mut rows = or_lost(&name, stores.find(|it| it.exports().read_coins(&taken)).await)?;
+                    let mut rows =
+                        or_lost(&name, stores.find_due(|it| it.exports().read_coins(&taken)).await)?;
                     rows.truncate(rows.partition_point(|row| row.place() <= range.last));
                     rows.drain(..rows.partition_point(|row| row.place() < range.first));
                     if !rows.is_empty() {

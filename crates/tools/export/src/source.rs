@@ -9,7 +9,6 @@ use tollgate_archive::{
     Archive, ArchiveManifest, Epoch, EpochCut, Error as ArchiveError, Segment, Store, StreamCursor, names,
 };
 use tollgate_payment::{Input, LedgerId};
-use tollgate_topology::IdRange;
 
 use crate::changes::Step;
 use crate::manifest::{Frontier, Manifest, Place};
@@ -69,7 +68,12 @@ impl Source {
         Self::of(self.stores.clone(), &self.stores.on_each(Archive::epochs).await?.concat(), epoch)
     }
 
-    /// For one of many readers. They draw evenly on all stores, and repeat a call that fails in a way that may pass.
+    /// It repeats a call that fails in a way that may pass.
+    pub fn patient(&self) -> Self {
+        Self { stores: self.stores.clone().patient(), ..self.clone() }
+    }
+
+    /// For one of many readers. They are [patient](Self::patient), draw evenly on all stores, and keep few reads open.
     pub fn as_reader(&self, number: usize) -> Self {
         Self { stores: self.stores.clone().in_crowd(number), ..self.clone() }
     }
@@ -128,25 +132,8 @@ impl Source {
         walk::reach(&self.stores, &self.exported_until(u64::MAX).await?, u64::MAX, 0).await
     }
 
-    /// The same, by the streams of these stores alone. An export may have been made from a store that had more.
-    pub async fn lowest_stream_watermark(&self) -> Result<u64> {
-        let mut from = self.exported_until(u64::MAX).await?;
-        loop {
-            let claimed = walk::reach(&self.stores, &from, u64::MAX, 0).await?;
-            if from.time == 0 {
-                return Ok(claimed);
-            }
-            match self.visit_payments(IdRange::ALL, claimed..=claimed, drop).await {
-                Err(Error::Incomplete { watermark, .. }) => {
-                    from = self.exported_until(watermark.min(from.time - 1)).await?
-                }
-                read => return read.map(|_| claimed),
-            }
-        }
-    }
-
     /// Where the epoch's last manifest up to `time` ends, or else where the epoch begins.
-    async fn exported_until(&self, time: u64) -> Result<Frontier> {
+    pub(crate) async fn exported_until(&self, time: u64) -> Result<Frontier> {
         let latest = self.latest_manifest(time, &BTreeSet::new()).await?.map(|it| it.frontier);
         Ok(latest.filter(|it| it.epoch == self.epoch().number).unwrap_or_else(|| self.roots(self.epoch())))
     }

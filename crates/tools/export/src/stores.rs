@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep;
@@ -17,12 +18,18 @@ use tollgate_archive::{
 use tollgate_payment::LedgerId;
 use tollgate_topology::IdRange;
 
-/// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
-const REST: Duration = Duration::from_secs(120);
+/// A store that has failed is left alone for so many times as long as that call took, unless all have failed. Otherwise every call
+/// would wait for it. One that refuses at once may only be overloaded, and the others would be too if they had its load for long.
+const REST_FACTOR: u32 = 20;
+const SHORTEST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(120);
 pub(crate) const READS_AT_ONCE: usize = 64;
+/// A hundred readers must stay below the number of open requests at which a store begins to refuse.
+const READS_AT_ONCE_IN_A_CROWD: usize = 8;
 /// Many readers together may overload a store, and one failed call would cost each of them minutes of work.
-const RETRIES_IN_A_CROWD: u32 = 4;
-const FIRST_RETRY: Duration = Duration::from_millis(500);
+const PATIENT_RETRIES: u32 = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 pub(crate) struct Stores {
@@ -43,18 +50,21 @@ struct Member {
     number: usize,
     store: Store,
     archive: OnceCell<Archive>,
-    failed: Mutex<Option<Instant>>,
+    rests_until: Mutex<Option<Instant>>,
+}
+
+fn members(stores: impl IntoIterator<Item = Store>) -> Arc<[Member]> {
+    let member =
+        |(store, number)| Member { number, store, archive: OnceCell::new(), rests_until: None.into() };
+    stores.into_iter().zip(1..).map(member).collect()
 }
 
 impl Stores {
     pub fn new(ledger: LedgerId, stores: Vec<Store>) -> Self {
         assert!(!stores.is_empty());
-        let member =
-            |(store, number)| Member { number, store, archive: OnceCell::new(), failed: None.into() };
-        let members = stores.into_iter().zip(1..).map(member).collect();
         Self {
             ledger,
-            members,
+            members: members(stores),
             reads: Semaphore::new(READS_AT_ONCE).into(),
             needs_all: false,
             first: 0,
@@ -77,8 +87,29 @@ impl Stores {
         Self { needs_all: true, ..self }
     }
 
+    /// A call that fails in a way that may pass is then repeated for about half a minute.
+    pub fn patient(self) -> Self {
+        Self { retries: PATIENT_RETRIES, ..self }
+    }
+
+    /// An overloaded store fails reads as if their files had rotted, so only wrong bytes are damage here.
     pub fn in_crowd(self, number: usize) -> Self {
-        Self { first: number % self.members.len(), retries: RETRIES_IN_A_CROWD, ..self }
+        Self {
+            members: members(self.members.iter().map(|it| it.store.clone().with_only_proved_damage())),
+            reads: Semaphore::new(READS_AT_ONCE_IN_A_CROWD).into(),
+            first: number % self.members.len(),
+            ..self.patient()
+        }
+    }
+
+    /// Only the stores that show this file of `exports/`, if any does.
+    pub async fn holding(&self, name: &str) -> Option<Self> {
+        let mut holders = Vec::new();
+        for member in self.working() {
+            let read = self.call(member, &|archive| archive.exports().read_json::<IgnoredAny>(name)).await;
+            holders.extend(matches!(read, Ok(Some(_))).then(|| member.store.clone()));
+        }
+        (!holders.is_empty()).then(|| Self { members: members(holders), first: 0, ..self.clone() })
     }
 
     /// For one of many streams that are read at once. They draw evenly on the stores, if all must answer anyway.
@@ -124,13 +155,34 @@ impl Stores {
         self.patiently(|| self.find_once(&read)).await
     }
 
+    /// Like [`Self::find`], for a file whose loss is dear. Its only copy may be in a store that is just refusing or resting, so a
+    /// patient reader gives that store time before it believes the others.
+    pub async fn find_due<'a, T, F>(&'a self, read: impl Fn(&'a Archive) -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let first = self.find(&read).await;
+        if self.retries == 0 || self.needs_all || !matches!(first, Ok(None) | Err(Error::Damaged { .. })) {
+            return first;
+        }
+        let ask_all = || async {
+            let (_turn, mut asks) = (self.reads.acquire().await, Vec::new());
+            for member in self.members.iter() {
+                asks.push(self.call(member, &read));
+            }
+            Finding::ask_in_turn(asks).await.known()
+        };
+        self.patiently(ask_all).await.or(first)
+    }
+
     async fn patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
         for retry in 0..self.retries {
             match attempt().await {
                 Err(error) if error.is_transient() => {}
                 outcome => return outcome,
             }
-            sleep(FIRST_RETRY * (1 << retry)).await;
+            // Readers that were refused together must not come back together.
+            sleep(LONGEST_PAUSE.min(FIRST_PAUSE * (1 << retry)).mul_f64(rand::random_range(0.5..1.0))).await;
         }
         attempt().await
     }
@@ -193,7 +245,7 @@ impl Stores {
     }
 
     fn working(&self) -> Vec<&Member> {
-        let is_rested = |member: &&Member| member.failed.lock().is_none_or(|at| at.elapsed() > REST);
+        let is_rested = |member: &&Member| member.rests_until.lock().is_none_or(|it| it < Instant::now());
         let all = || self.members[self.first..].iter().chain(&self.members[..self.first]);
         let rested = Vec::from_iter(all().filter(is_rested));
         if self.needs_all || rested.is_empty() { all().collect() } else { rested }
@@ -205,6 +257,7 @@ impl Stores {
     {
         // Every call names its epoch, so the first will do.
         let open = || Box::pin(Archive::open(member.store.clone(), self.ledger, 0, ArchiveLimits::default()));
+        let began = Instant::now();
         let result = match member.archive.get_or_try_init(open).await {
             Ok(archive) => call(archive).await,
             Err(error) => Err(error),
@@ -214,7 +267,8 @@ impl Stores {
         {
             tracing::warn!("store {} of {}: {error}", member.number, self.members.len());
         }
-        *member.failed.lock() = result.as_ref().is_err_and(is_outage).then(Instant::now);
+        let rest = (began.elapsed() * REST_FACTOR).clamp(SHORTEST_REST, LONGEST_REST);
+        *member.rests_until.lock() = result.as_ref().is_err_and(is_outage).then(|| Instant::now() + rest);
         result
     }
 }

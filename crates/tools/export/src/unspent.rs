@@ -21,6 +21,9 @@ use crate::stores::Stores;
 use crate::tasks::spawn;
 use crate::{Error, Limits, Outline, Result, Source, Tally, Totals, Violation};
 
+/// A merge divides its buffer among its runs, so with more than these, each request to a store would fetch very little.
+const DISTANT_RUNS_AT_ONCE: usize = 32;
+
 /// The part of the ledger that a reader wants.
 #[derive(Clone)]
 pub struct Slice {
@@ -30,7 +33,7 @@ pub struct Slice {
 }
 
 /// The accepted IDs that expire at `expiring_from` or later, of which none has a timestamp at or below `after`.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdWindow {
     pub after: u64,
     pub expiring_from: u32,
@@ -269,7 +272,11 @@ impl Request {
         };
 
         let (mut reached, mut ids, mut candidates) = (start.clone(), Vec::new(), 0);
-        let spends = std::mem::take(&mut reached.end.changes);
+        let exported =
+            start.base.iter().flat_map(|it| &it.changes).map(|run| (source.stores.clone(), run.clone()));
+        let spends = std::mem::take(&mut reached.end.changes).into_iter().map(|run| (commons.clone(), run));
+        let sink = Sink { stores: scratch.clone(), stamp: reached.end.stamp(), limits };
+        let mut runs = gather(exported.chain(spends).collect(), &sink, ranges).await?;
         for step in &start.steps {
             for share in sort(sorter(step, Rows::MadeIn(ranges.clone()))).await? {
                 reached.end.changes.extend(share.runs);
@@ -295,10 +302,8 @@ impl Request {
             step.apply(&mut later, sort(sorter(&step, Rows::all())).await?);
         }
 
-        let sink = Sink { stores: scratch.clone(), stamp: tail.stamp(), limits };
-        let exported = start.base.iter().flat_map(Manifest::runs);
-        let mut runs = Vec::from_iter(exported.map(|run| (source.stores.clone(), run.clone())));
-        runs.extend(spends.into_iter().map(|run| (commons.clone(), run)).chain(self.spent.clone()));
+        runs.extend(start.base.iter().map(|it| (source.stores.clone(), it.export.clone())));
+        runs.extend(self.spent.clone());
         runs.extend(tail.changes.into_iter().map(|run| (scratch.clone(), run)));
         let later = Vec::from_iter(later.changes.into_iter().map(|run| (scratch.clone(), run)));
         let (runs, later) = (merge_down(runs, &sink, ranges).await?, merge_down(later, &sink, ranges).await?);
@@ -311,7 +316,19 @@ async fn sort(sorter: Sorter) -> Result<Vec<Changes>> {
     try_join_all(Vec::from_iter((0..tasks).map(|it| spawn(sorter.clone().sort(it, tasks))))).await
 }
 
-/// Merges the smallest runs until few enough are left to be read at once. It drops their rows outside the `ranges`, which ascend.
+/// Brings a slice's part of many runs to the sink, in a few large reads of each. The whole ledger would not fit there.
+async fn gather(runs: Vec<(Stores, Run)>, sink: &Sink, ranges: &[IdRange]) -> Result<Vec<(Stores, Run)>> {
+    if runs.len() <= DISTANT_RUNS_AT_ONCE || ranges == [IdRange::ALL] {
+        return Ok(runs);
+    }
+    let mut gathered = Vec::new();
+    for some in runs.chunks(DISTANT_RUNS_AT_ONCE.min(sink.limits.runs)) {
+        gathered.push(merge_into(sink, some, ranges).await?);
+    }
+    Ok(gathered)
+}
+
+/// Merges the smallest runs until few enough are left to be read at once.
 async fn merge_down(
     mut runs: Vec<(Stores, Run)>,
     sink: &Sink,
@@ -321,16 +338,26 @@ async fn merge_down(
     while runs.len() > limits.runs {
         runs.sort_by_cached_key(|(_, run)| rows_in(run));
         let smallest = Vec::from_iter(runs.drain(..limits.runs.min(runs.len() - limits.runs + 1)));
-        let mut writer = RunWriter::new(sink);
-        for &range in ranges {
-            let mut merge = Merge::open(&smallest, range.into(), limits).await?;
-            while let Some(rows) = merge.next().await? {
-                writer.push(&rows).await?;
-            }
-        }
-        runs.push((sink.stores.clone(), writer.finish().await?));
+        runs.push(merge_into(sink, &smallest, ranges).await?);
     }
     Ok(runs)
+}
+
+/// It drops the rows outside the `ranges`, which ascend.
+async fn merge_into(sink: &Sink, runs: &[(Stores, Run)], ranges: &[IdRange]) -> Result<(Stores, Run)> {
+    let mut writer = RunWriter::new(sink);
+    for neighbours in ranges.chunk_by(|a, b| a.last.checked_add(1) == Some(b.first)) {
+        let mut merge = Merge::open(runs, span_of(neighbours).into(), sink.limits).await?;
+        while let Some(rows) = merge.next().await? {
+            writer.push(&rows).await?;
+        }
+    }
+    Ok((sink.stores.clone(), writer.finish().await?))
+}
+
+/// From the first of some ascending ranges to the last.
+pub(crate) fn span_of(ranges: &[IdRange]) -> IdRange {
+    IdRange { first: ranges[0].first, last: ranges[ranges.len() - 1].last }
 }
 
 /// The unspent coins of a range, in the order of their IDs.

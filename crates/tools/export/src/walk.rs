@@ -90,6 +90,17 @@ pub(crate) async fn reach(stores: &Stores, from: &Frontier, time: u64, segments:
 
 /// Where [`reach`] stops in each stream.
 pub(crate) async fn ends(stores: &Stores, from: &Frontier, time: u64, segments: usize) -> Result<Vec<Place>> {
+    ends_of(stores, from, from.streams.clone(), time, segments).await
+}
+
+/// The same for the `firsts` of the frontier's streams, and those that split from them.
+pub(crate) async fn ends_of(
+    stores: &Stores,
+    from: &Frontier,
+    firsts: Vec<Place>,
+    time: u64,
+    segments: usize,
+) -> Result<Vec<Place>> {
     let follow = |(number, first): (usize, Place)| async move {
         let stores = &stores.for_stream(number);
         let (mut waiting, mut ends) = (vec![first], Vec::new());
@@ -105,10 +116,5 @@ pub(crate) async fn ends(stores: &Stores, from: &Frontier, time: u64, segments: 
         }
         Result::<_>::Ok(ends)
     };
-    stream::iter(from.streams.clone())
-        .enumerate()
-        .map(follow)
-        .buffer_unordered(READS_AT_ONCE)
-        .try_concat()
-        .await
+    stream::iter(firsts).enumerate().map(follow).buffer_unordered(READS_AT_ONCE).try_concat().await
 }

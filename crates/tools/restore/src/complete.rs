@@ -32,7 +32,8 @@ impl OldEpoch {
         let roots = Vec::from_iter(
             plan.streams.iter().map(|it| Root { range: it.held.range, serial: it.held.serial }),
         );
-        let shards = count(self, &plan, &roots, &plan.read_carried(self).await?.wanted, scratch).await?;
+        let (shards, _) =
+            count((self, &plan), &roots, &plan.read_carried(self).await?.wanted, None, scratch).await?;
         Ok(Contents {
             streams: roots.iter().map(|it| (it.range, it.serial)).collect(),
             coins: shards.iter().map(|it| it.coins).sum(),

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tollgate_archive::{
-    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Notebook, Opening,
+    Accepted, Appended, Archive, ArchiveLimits, Copier, Epoch, EpochCut, Error, Losses, Notebook, Opening,
     Predecessor, Record, RestoreClaims, Root, Store, StreamCursor,
 };
 use tollgate_directory::{Genesis, Restored};
@@ -21,7 +21,7 @@ use crate::counting::{count, root_of};
 use crate::progress::step;
 use crate::readings::Unfinished;
 use crate::survivors::Survivors;
-use crate::{OldCluster, OldEpoch, OldWitnesses, Plan, ranges};
+use crate::{Counted, OldCluster, OldEpoch, OldWitnesses, Plan, ranges};
 
 const SHARDS_AT_ONCE: usize = 32;
 
@@ -75,10 +75,12 @@ pub struct Founding<'a> {
 }
 
 impl<'a> Founding<'a> {
-    /// Works out the first state of each shard of `genesis`, which the plan must have [shaped](Plan::shape).
+    /// Works out the first state of each shard of `genesis`, which the plan must have [shaped](Plan::shape). It reads every coin, unless
+    /// those that were `counted` for the plan will do.
     pub async fn prepare(
         (old, plan): (&'a OldEpoch, &'a Plan),
         genesis: &Genesis,
+        counted: Option<&Counted>,
         scratch: &Path,
     ) -> Result<Self> {
         ensure!(old.ledger() == plan.ledger.id, "the plan is for another ledger than the archive's");
@@ -101,7 +103,7 @@ impl<'a> Founding<'a> {
             Root { range, serial: serials.max().unwrap_or(0) }
         };
         let roots = Vec::from_iter(genesis.shards.iter().map(|shard| root(shard.range)));
-        let shards = count(old, plan, &roots, &kept, scratch).await?;
+        let (shards, _) = count((old, plan), &roots, &kept, counted, scratch).await?;
         let mut carried = vec![Vec::new(); roots.len()];
         for Survivor { timestamp, payment, .. } in kept {
             let (id, signed) = (payment.id(), payment.submission().clone());
@@ -151,7 +153,7 @@ impl<'a> Founding<'a> {
         let new = stores.iter().map(|(name, store)| (name, store));
         // The old stores get the epoch too, so that no other restore can begin from them, and the old witnesses retire.
         let old = self.old.names.iter().zip(&self.old.stores).filter(|_| !self.plan.is_drill());
-        let all = Vec::from_iter(BTreeMap::from_iter(old.chain(new)).into_values());
+        let (names, all): (Vec<_>, Vec<_>) = BTreeMap::from_iter(old.chain(new)).into_iter().unzip();
         let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
         let own = &format!("{}-{claim}", self.plan.hash());
         if (self.is_plan_stale || self.has_old_node_run || !self.unfinished.is_empty())
@@ -175,11 +177,13 @@ impl<'a> Founding<'a> {
         }
         self.claim(&claims, own).await?;
         let progress = step("Giving each store the files that it lacks", "files");
-        for store in &all {
+        let mut copier = Copier::of(&self.old.archives);
+        for (name, store) in names.into_iter().zip(&all) {
             if self.plan.is_drill() {
                 Archive::declare_drill(store).await?;
             }
-            let copy = Archive::copy_all(&self.old.archives, store, || progress.inc(1));
+            let copy =
+                copier.fill(store, self.old.names.iter().position(|it| it == name), || progress.inc(1));
             copy.await.context("the archive is not copied whole; run the same command again")?;
         }
         self.old.publish_outline(stores.iter().map(|(_, store)| store.clone()).collect()).await?;

@@ -37,6 +37,7 @@ mod survivors;
 
 pub use announcing::OldWitnesses;
 pub use complete::Contents;
+pub use counting::Counted;
 pub use follower::Follower;
 pub use founding::Founding;
 pub use load::load;

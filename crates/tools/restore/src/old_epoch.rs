@@ -9,10 +9,12 @@ use tokio::sync::{Mutex, OnceCell};
 use tollgate_archive::{
     Accepted, Archive, ArchiveLimits, Finding, Segment, Store, StreamCursor, Tail, Tails,
 };
-use tollgate_export::{Crew, Error as ExportError, Limits, Outline, Source, StreamEnd, Traces, Worker};
+use tollgate_export::{
+    Crew, Error as ExportError, IdWindow, Limits, Outline, Source, StreamEnd, Traces, Worker,
+};
 use tollgate_multiraft::LastMarks;
 use tollgate_payment::{LedgerId, Payment, PaymentId, SignedPayment};
-use tollgate_topology::Timestamp;
+use tollgate_topology::{IdRange, Timestamp};
 
 use crate::progress::step;
 use crate::ranges::cover_all;
@@ -26,10 +28,19 @@ pub struct OldEpoch {
     /// Its cluster was started from a backup. So no mark and no watermark proves that a payment was never accepted.
     pub(crate) went_back: bool,
     /// How many processes read it, with this one.
-    pub workers: usize,
+    workers: usize,
     crew: OnceCell<Crew>,
     /// The last that was made. A command needs one several times.
     outline: Mutex<Option<Outline>>,
+    /// Likewise.
+    search: Mutex<Option<Search>>,
+}
+
+/// What [`OldEpoch::absent`] was asked, and has answered.
+struct Search {
+    within: (IdWindow, u64),
+    sought: BTreeSet<PaymentId>,
+    absent: BTreeSet<PaymentId>,
 }
 
 impl OldEpoch {
@@ -53,8 +64,20 @@ impl OldEpoch {
             archives.push(archive);
         }
         let went_back = source.went_back().await?;
-        let (followers, crew, outline) = Default::default();
-        Ok(Self { names, stores, archives, source, followers, went_back, workers: 1, crew, outline })
+        let (followers, crew, outline, search) = Default::default();
+        Ok(Self { names, stores, archives, source, followers, went_back, workers: 1, crew, outline, search })
+    }
+
+    /// Shares the reading with the exporter's workers from 1 to one below `workers`.
+    pub fn share_among(&mut self, workers: usize) {
+        self.workers = workers;
+        if workers > 1 {
+            self.source = self.source.patient();
+        }
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.workers
     }
 
     /// Makes a follower's store one more source of payments.
@@ -152,6 +175,30 @@ impl OldEpoch {
     pub(crate) async fn crew(&self, scratch: &Path) -> Result<&Crew> {
         let workers = Worker { count: self.workers, ..Worker::ALONE };
         Ok(self.crew.get_or_try_init(|| Crew::new(&self.source, workers, scratch, Limits::default())).await?)
+    }
+
+    /// See [`Crew::lowest_stream_watermark`].
+    pub(crate) async fn follow(&self, scratch: &Path) -> Result<u64> {
+        let _progress = step("Following the streams since the last export", "");
+        Ok(self.crew(scratch).await?.lowest_stream_watermark().await?)
+    }
+
+    /// Those of the `sought` parents that are not in the window up to the cut.
+    pub(crate) async fn absent(
+        &self,
+        sought: BTreeSet<PaymentId>,
+        ranges: &[IdRange],
+        within @ (window, cut): (IdWindow, u64),
+        scratch: &Path,
+    ) -> Result<BTreeSet<PaymentId>> {
+        let mut last = self.search.lock().await;
+        let answers = |it: &&Search| it.within == within && sought.is_subset(&it.sought) && !self.went_back;
+        if let Some(search) = last.as_ref().filter(answers) {
+            return Ok(&search.absent & &sought);
+        }
+        let _progress = step("Looking for the parents of the payments beyond the cut", "");
+        let absent = self.crew(scratch).await?.absent(sought.iter().copied(), ranges, window, cut).await?;
+        Ok(last.insert(Search { within, sought, absent: absent.into_iter().collect() }).absent.clone())
     }
 
     pub(crate) async fn outline(&self, cut: u64, scratch: &Path) -> Result<Outline> {

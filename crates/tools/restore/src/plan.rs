@@ -18,7 +18,6 @@ use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 use crate::closure::Survivor;
 use crate::ends::{End, Held};
 use crate::owed::Undone;
-use crate::progress::step;
 use crate::readings::Unfinished;
 use crate::retirement::Marked;
 use crate::survivors::Survivors;
@@ -128,7 +127,7 @@ impl Plan {
     ) -> Result<Self> {
         old.source.check_founder(choice.issuer).await?;
         let (traces, marks) = (old.traces().await?, testimony.marked());
-        let complete = old.complete_until(choice.issuer, old_cluster).await?;
+        let complete = old.complete_until(choice.issuer, old_cluster, scratch).await?;
         let cut = choose_cut(old, complete, choice.until)?;
 
         let (mut count, mut latest, mut longest) = (0, cut, 0);
@@ -214,11 +213,8 @@ impl Plan {
             stream => stream.watermark,
         });
         if !lost.is_empty() {
-            let _progress = step("Looking for the parents of the payments beyond the cut", "");
-            let (crew, ranges) =
-                (old.crew(scratch).await?, Vec::from_iter(plan.streams.iter().map(|it| it.held.range)));
-            lost =
-                crew.absent(lost.into_iter(), &ranges, plan.unsealed_ids(), cut).await?.into_iter().collect();
+            let ranges = Vec::from_iter(plan.streams.iter().map(|it| it.held.range));
+            lost = old.absent(lost, &ranges, (plan.unsealed_ids(), cut), scratch).await?;
         }
         plan.unbacked = closure::unbacked(&survivors, &lost);
         plan.dropped = closure::orphans(&survivors, &lost);

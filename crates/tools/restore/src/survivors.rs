@@ -1,6 +1,7 @@
 //! Reading the payments beyond the cut, from the archive and from the tails that salvage and followers have stored.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -162,10 +163,13 @@ impl OldEpoch {
     }
 
     /// The time up to which the archive has every payment that is at hand.
-    pub(crate) async fn complete_until(&self, issuer: PublicKey, old_cluster: OldCluster) -> Result<u64> {
-        let progress = step("Following the streams since the last export", "");
-        let claimed = self.source.lowest_stream_watermark().await?;
-        drop(progress);
+    pub(crate) async fn complete_until(
+        &self,
+        issuer: PublicKey,
+        old_cluster: OldCluster,
+        scratch: &Path,
+    ) -> Result<u64> {
+        let claimed = self.follow(scratch).await?;
         let mut complete = claimed;
         if self.went_back {
             let lower = |it: &Accepted| {

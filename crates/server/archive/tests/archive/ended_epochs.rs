@@ -95,7 +95,7 @@ async fn a_copy_takes_an_idle_mark_from_the_store_that_has_it_sound() {
         flip_a_bit(path);
         let folder = tempfile::tempdir().unwrap();
         let target = Store::directory(folder.path()).unwrap();
-        Archive::copy_all(&sources, &target, || ()).await.unwrap();
+        Copier::of(&sources).fill(&target, None, || ()).await.unwrap();
         let copy = Archive::open(target, LEDGER, 0, ArchiveLimits::default()).await.unwrap();
         assert_eq!(copy.idle_mark(0).await.ok(), is_sound_anywhere.then_some(sound));
     }

@@ -132,7 +132,7 @@ async fn a_copy_lists_the_streams_side_by_side_and_misses_no_file_at_any_depth()
     source.put(&names::went_back(0).into(), "".into()).await.unwrap();
 
     let began = Instant::now();
-    Archive::copy_all(&[archive], &Store::new(target.clone()), || ()).await.unwrap();
+    Copier::of(&[archive]).fill(&Store::new(target.clone()), None, || ()).await.unwrap();
     let names = async |bucket: &InMemory| {
         let listed = bucket.list(Some(&names::EPOCHS.into())).map_ok(|it| it.location.to_string());
         listed.try_collect::<BTreeSet<_>>().await.unwrap()

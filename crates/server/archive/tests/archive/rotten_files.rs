@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tollgate_archive::{Archive, ArchiveManifest, Mirrors, Store, names};
+use tollgate_archive::{Archive, ArchiveManifest, Copier, Mirrors, Store, names};
 use tollgate_topology::IdRange;
 
 use crate::memory::{Faulty, in_memory};
@@ -94,9 +94,9 @@ async fn a_copy_fails_for_a_file_that_no_store_can_read_and_does_not_call_it_dam
         futures::future::try_join_all(servers.clone().map(|it| open(Store::new(it)))).await.unwrap();
     let target = in_memory();
     servers.iter().for_each(|server| _ = server.rotten.lock().insert(name.clone()));
-    assert!(Archive::copy_all(&sources, &target, || ()).await.unwrap_err().is_transient());
+    assert!(Copier::of(&sources).fill(&target, None, || ()).await.unwrap_err().is_transient());
 
     servers[1].rotten.lock().clear();
-    Archive::copy_all(&sources, &target, || ()).await.unwrap();
+    Copier::of(&sources).fill(&target, None, || ()).await.unwrap();
     assert!(open(target).await.unwrap().segment_at(&origin()).await.unwrap().is_some());
 }

@@ -3,6 +3,7 @@
 mod assets;
 mod before_moves;
 mod chains;
+mod counted;
 mod disks;
 mod following;
 mod freezes;

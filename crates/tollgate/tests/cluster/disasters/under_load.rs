@@ -142,7 +142,7 @@ pub async fn check_acks(cluster: &TestCluster, acked: &[SignedPayment]) -> BTree
     kept.iter().map(SignedPayment::id).collect()
 }
 
-/// Worker 3 never starts, so the commands also do a share that is late.
+/// Worker 3 never starts, so `found` also does a share that is late.
 #[tokio::test]
 async fn the_exporters_workers_share_a_restore_that_has_no_export() {
     let mut old = TestCluster::start_as(spec(3)).await;

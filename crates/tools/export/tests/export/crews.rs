@@ -13,14 +13,14 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-const EVERY_ID: IdWindow = IdWindow { after: 0, expiring_from: 0 };
+pub const EVERY_ID: IdWindow = IdWindow { after: 0, expiring_from: 0 };
 
-fn eighths() -> Vec<IdRange> {
+pub fn eighths() -> Vec<IdRange> {
     (0..8).map(|it| IdRange { first: it << 29, last: it << 29 | ((1 << 29) - 1) }).collect()
 }
 
 /// Runs `work` while these of the exporter's workers look for something to do.
-async fn helped<T>(model: &Model, numbers: &[usize], work: impl Future<Output = T>) -> T {
+pub async fn helped<T>(model: &Model, numbers: &[usize], work: impl Future<Output = T>) -> T {
     let help = async |&number| {
         let worker = Worker { number, count: 4, ..Worker::ALONE };
         let mut exporter =

@@ -3,6 +3,7 @@
 mod audit;
 mod copies;
 mod crews;
+mod crowds;
 mod ended_epochs;
 mod exporter;
 mod known_ids;

@@ -1,6 +1,6 @@
 //! A cluster that is started from a backup stores watermarks above payments that its newest disks upload later.
 
-use tollgate_archive::{Archive, Depth, Store};
+use tollgate_archive::{Copier, Depth, Store};
 use tollgate_export::audit_history;
 use tollgate_payment::{Draft, SignedPayment};
 use tollgate_topology::IdRange;
@@ -51,7 +51,7 @@ async fn ledger_with(watermark: FalseWatermark, is_exported: bool) -> Model {
 
 async fn assert_whole(model: &Model) {
     let source = model.source().await;
-    let (cut, mut count) = (source.lowest_stream_watermark().await.unwrap(), 0);
+    let (cut, mut count) = (model.crew(1).await.lowest_stream_watermark().await.unwrap(), 0);
     source.visit_payments(IdRange::ALL, 0..=cut, |_| count += 1).await.unwrap();
     assert_eq!(count, model.history.len());
     model.assert_read_at(cut).await;
@@ -71,7 +71,7 @@ async fn a_payment_below_a_false_watermark_is_read_before_and_after_a_restore() 
 
             std::fs::create_dir(model.root(2)).unwrap();
             model.stores = vec![Store::directory(&model.root(2)).unwrap()];
-            Archive::copy_all(&archives, &model.stores[0], || ()).await.unwrap();
+            Copier::of(&archives).fill(&model.stores[0], None, || ()).await.unwrap();
             model.restore(model.now - 100 * SECOND, 0).await;
             assert_whole(&model).await;
             let books = model.exporter().await.export_now().await.unwrap();
