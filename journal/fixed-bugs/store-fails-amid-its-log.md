@@ -5,7 +5,7 @@ Subject: The index and webhooks
 - **Found by:** the developer (a model) of [a fix for slow stores](slow-store-was-read-in-part.md), by reading. A script then showed it on real processes.
 - **Outcome:** Fixed.
 - **Test:** `a_store_that_fails_amid_its_log_revives_no_webhook_and_stops_no_other_store`.
-- **Cost:** A database that is over 32 entries behind reads them twice, so it takes about twice the round trips, and each of two stores gives three times the pages. That is counted, and not timed. One that keeps up makes no further call.
+- **Cost:** A database that is over 32 entries behind reads them twice, and each of two stores gives three times the pages. One that keeps up makes no further call. With 1,500 entries, a new index first listed its webhooks after 3.0 to 3.2 s, against 1.2.0's 1.1 to 1.3. With 20, both took 0.08 to 0.09 s. Those are three probes in turns on a shared machine, with our build less optimized.
 
 **How it showed.** The index's database was lost, one store had lost the log, and the other could not read an entry of its second page. A webhook whose removal had been confirmed was listed again.
 

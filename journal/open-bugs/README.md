@@ -101,7 +101,7 @@
 - [Release 1.2.0 broke some programs of 1.1.0](upgrades-broke-programs.md)
 - [While a shard is down, requests with `wait_for=now` outlast their `timeout_s`](waits-queue-while-a-shard-is-down.md)
 - [Without the index, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-the-index.md)
-- [After a restore that loses the index's database, only a dump brings its webhooks back](webhooks-need-their-old-token.md)
+- [After a restore that loses the index's database, its webhooks are gone until the operator copies them](webhooks-need-their-old-token.md)
 - [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)
 - [A write makes a missing store's folder anew](write-remakes-a-missing-store.md)
 - [With S3, one witness whose clock is 15 minutes off keeps the whole cluster from starting](wrong-clock-stops-a-cold-start.md)

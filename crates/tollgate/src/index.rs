@@ -1,8 +1,9 @@
 //! `tollgate index`: balances, statements and webhooks for every owner.
 
+use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::process::Child;
 use tollgate_client::ConnectArgs;
 use tollgate_export::Source;
@@ -26,6 +27,9 @@ pub struct Args {
     /// Where --from-export sorts the payments since the last export [default: the system's temporary folder]
     #[arg(long, value_name = "DIR", requires = "from_export")]
     scratch: Option<PathBuf>,
+    /// Copy the webhooks of the index's former token, which is in this file, from the archive to its present token, and stop
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["api_only", "from_export"])]
+    copy_webhooks_of: Option<PathBuf>,
     /// For a parent process: exit when standard input closes
     #[arg(long, hide = true)]
     supervised: bool,
@@ -40,6 +44,13 @@ pub async fn run(args: Args) -> Result<()> {
     tollgate_process::allow_many_files();
     if args.supervised {
         tollgate_process::end_with_parent()?;
+    }
+    if let Some(file) = &args.copy_webhooks_of {
+        let token = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let stores = args.stores.locations()?.iter().map(|it| it.store()).collect::<Result<_, _>>()?;
+        let count = tollgate_index::copy_webhooks(token.trim(), stores, args.connect.endpoints()?).await?;
+        println!("Copied {count} changes of webhooks. Start the index without this flag.");
+        return Ok(());
     }
     let export = async || {
         let source = Source::open(stores::open(&args.stores.locations()?)?, None).await?;

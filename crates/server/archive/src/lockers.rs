@@ -15,6 +15,12 @@ pub struct Locker<'a> {
     folder: String,
 }
 
+/// The number of a token's locker.
+pub fn locker_of(token: &str) -> u128 {
+    let hash = Sha256::new_with_prefix("tollgate locker").chain_update(token).finalize();
+    u128::from_be_bytes(*hash.first_chunk().expect("a hash is longer"))
+}
+
 impl Archive {
     pub fn locker(&self, number: u128) -> Locker<'_> {
         Locker { archive: self, folder: format!("{}/{number:032x}", names::LOCKERS) }

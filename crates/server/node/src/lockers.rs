@@ -7,10 +7,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tollgate_api::{LockerCall, LockerLog, LockerReply};
-use tollgate_archive::{Answers, LogPage};
+use tollgate_archive::{Answers, LogPage, locker_of};
 use tollgate_archiver::Archiver;
 
 const KEYS_AT_ONCE: usize = 1_000;
@@ -27,14 +26,13 @@ static LISTINGS: Mutex<BTreeMap<u128, (Instant, Listing)>> = Mutex::new(BTreeMap
 type Listing = Shared<BoxFuture<'static, Option<Arc<(BTreeMap<u128, u128>, bool)>>>>;
 
 pub async fn answer(archiver: &Archiver, token: Option<&str>, call: LockerCall) -> Option<LockerReply> {
-    let hash = Sha256::new_with_prefix("tollgate locker").chain_update(token.unwrap_or_default()).finalize();
     let turns = match call {
         LockerCall::Read { waits_for_all: true, .. } | LockerCall::Append { waits_for_all: true, .. } => {
             &PATIENT_TURNS
         }
         _ => &TURNS,
     };
-    let (locker, _turn) = (u128::from_be_bytes(*hash.first_chunk()?), turns.acquire().await.ok()?);
+    let (locker, _turn) = (locker_of(token.unwrap_or_default()), turns.acquire().await.ok()?);
     let reply = |items, is_partial| LockerReply { items, is_partial, logs: Vec::new() };
     Some(match call {
         LockerCall::List { from } => {

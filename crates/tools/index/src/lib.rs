@@ -30,6 +30,7 @@ use crate::meters::{Meters, Task};
 pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
+pub use crate::webhooks::former_log::copy_webhooks;
 use crate::webhooks::{Guard, log::Log};
 
 /// How often a task that has found no work looks again.

@@ -175,9 +175,9 @@ async fn urls_of(index: &IndexProcess, owner: PublicKey) -> Vec<Value> {
 }
 
 /// The log is longer than a page, and its first page sets a webhook that its last removes.
-async fn write_a_long_log(cluster: &TestCluster, owner: PublicKey) {
+async fn write_a_long_log(cluster: &TestCluster, owner: PublicKey, flags: &[&str]) {
     let lost = Disk::empty(false).await.unwrap();
-    let index = start(cluster, &lost);
+    let index = index_on(cluster, 0, &[lost.location()], &[&LOOPBACK, flags].concat());
     let gone = format!("webhooks/{}", set(&index, owner, "gone").await["id"].as_str().unwrap());
     set(&index, owner, "kept").await;
     for _ in 0..40 {
@@ -189,10 +189,19 @@ async fn write_a_long_log(cluster: &TestCluster, owner: PublicKey) {
     eventually("every store to have the records", async || lost.run(all_have_them).ok()).await;
 }
 
+/// Returns it, to be put back.
+fn break_an_entry_of_the_second_page(lockers: &Path) -> PathBuf {
+    let log = fs::read_dir(lockers).unwrap().next().unwrap().unwrap().path();
+    let entry = log.join(format!("0/{:016x}", 34));
+    take_away(&entry);
+    std::os::unix::fs::symlink(&entry, &entry).unwrap();
+    entry
+}
+
 async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
     let (mut cluster, owner) = (small_cluster().await, new_key().public());
     let empty = Disk::empty(false).await.unwrap();
-    write_a_long_log(&cluster, owner).await;
+    write_a_long_log(&cluster, owner, &[]).await;
     slow_down_second_store(&mut cluster).await;
     fs::remove_dir_all(cluster.local.archive_dirs()[0].join("lockers")).unwrap();
 
@@ -207,13 +216,9 @@ async fn fill_a_database_from_a_slow_store_alone(is_another_set: bool) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_store_that_fails_amid_its_log_revives_no_webhook_and_stops_no_other_store() {
     let (cluster, owner) = (small_cluster().await, new_key().public());
-    write_a_long_log(&cluster, owner).await;
+    write_a_long_log(&cluster, owner, &[]).await;
     let [first, second] = [0, 1].map(|it| cluster.local.archive_dirs()[it].join("lockers"));
-    let log = fs::read_dir(second).unwrap().next().unwrap().unwrap().path();
-    // The second entry of the second page cannot be read.
-    let entry = log.join(format!("0/{:016x}", 34));
-    take_away(&entry);
-    std::os::unix::fs::symlink(&entry, &entry).unwrap();
+    let entry = break_an_entry_of_the_second_page(&second);
     let disks = tokio::try_join!(Disk::empty(false), Disk::empty(false)).unwrap();
     assert_eq!(urls_of(&start(&cluster, &disks.0), owner).await, ["http://127.0.0.1:1/kept"]);
 
@@ -224,6 +229,41 @@ async fn a_store_that_fails_amid_its_log_revives_no_webhook_and_stops_no_other_s
     put_back(&entry);
     let listed = async || Some(urls_of(&index, owner).await).filter(|it| !it.is_empty());
     assert_eq!(eventually("the mended store's webhooks", listed).await, ["http://127.0.0.1:1/kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_of_a_revoked_token_is_copied_whole_or_revives_nothing() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let (owner, empty) = (new_key().public(), Disk::empty(false).await.unwrap());
+    let credential = |arguments: &str| {
+        let output = cluster.local.command().arg("credential").args(arguments.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    };
+    let former = credential("issue former --scope pay,feed --no-rate-limit");
+    write_a_long_log(&cluster, owner, &["--token", &former]).await;
+    credential("revoke former");
+    let refusal = |token| {
+        let output = copy_webhooks(&cluster, token).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal("another").contains("no log of webhooks for that token"));
+
+    // Only the second store has the log, and it fails amid that.
+    let [first, second] = [0, 1].map(|it| cluster.local.archive_dirs()[it].join("lockers"));
+    fs::remove_dir_all(first).unwrap();
+    let entry = break_an_entry_of_the_second_page(&second);
+    refusal(&former);
+    let index = start(&cluster, &empty);
+    assert_eq!(urls_of(&index, owner).await, [""; 0]);
+
+    put_back(&entry);
+    for _ in 0..2 {
+        let output = copy_webhooks(&cluster, &former).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(urls_of(&index, owner).await, ["http://127.0.0.1:1/kept"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

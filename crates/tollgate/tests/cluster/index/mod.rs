@@ -39,6 +39,13 @@ pub fn index_on(cluster: &TestCluster, number: u16, databases: &[String], flags:
     IndexProcess::new(&cluster.local, number, databases, flags).unwrap()
 }
 
+pub fn copy_webhooks(cluster: &TestCluster, former_token: &str) -> std::process::Command {
+    let (file, mut command) = (cluster.local.dir().join("former.token"), cluster.local.command());
+    std::fs::write(&file, format!("{former_token}\r\n")).unwrap();
+    command.args(["index", "--copy-webhooks-of"]).arg(file);
+    command
+}
+
 pub async fn balance(index: &IndexProcess, owner: PublicKey) -> i128 {
     number(&index.api.get(owner, "balance?wait_for=now").await.unwrap()["balance"])
 }

@@ -50,16 +50,20 @@ impl Locker {
     pub async fn read(&self, from: &LogCursor) -> Result<(Vec<LogPage>, Reach)> {
         let reply = self.client.use_locker(&self.log_request(Action::Read, from)).await?;
         let page = |log: &LockerLog| {
-            let mut records = Vec::new();
-            for entry in log.values.iter().filter_map(|it| self.open(it, &[])) {
-                records.extend(
-                    borsh::from_slice::<Vec<Record>>(&entry)
-                        .context("a later release has written the log")?,
-                );
-            }
+            let records = self.records_in(&log.values)?;
             Ok(LogPage { records, end: log.end.to_vec(), has_more: log.has_more, is_unknown: log.is_unknown })
         };
         Ok((reply.logs.iter().map(page).collect::<Result<_>>()?, reach(&reply)))
+    }
+
+    pub fn records_in(&self, values: &[impl AsRef<[u8]>]) -> Result<Vec<Record>> {
+        let mut records = Vec::new();
+        for entry in values.iter().filter_map(|it| self.open(it.as_ref(), &[])) {
+            records.extend(
+                borsh::from_slice::<Vec<Record>>(&entry).context("a later release has written the log")?,
+            );
+        }
+        Ok(records)
     }
 
     /// The cursor only spares the stores a search for their ends.

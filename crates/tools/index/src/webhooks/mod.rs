@@ -3,6 +3,7 @@
 //! Each hook has one round under way at a time, in a task of its own. Hooks that are failing have their own share of the
 //! tasks, and each receiver only a part of a share. So however many are dead, the others' rounds find room.
 
+pub(crate) mod former_log;
 mod guard;
 mod locker;
 pub(crate) mod log;

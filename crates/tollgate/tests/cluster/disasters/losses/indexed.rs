@@ -8,7 +8,7 @@ use tollgate_payment::Address;
 
 use super::*;
 use crate::index::transfers::{bodies_in, finish, result_of, submit, transfer};
-use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on};
+use crate::index::{LOOPBACK, assert_statement_adds_up, balance, copy_webhooks, index_on};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again() {
@@ -67,9 +67,18 @@ async fn webhooks_outlast_a_restore_that_loses_their_database() {
     .await;
     let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
     let (index, _disk) = start(&new, &["--token", "new"]).await;
-    let list = index.api.get(new.alice.public(), "webhooks").await.unwrap();
-    let is_kept = matches!(&list["webhooks"].as_array().unwrap()[..], [hook] if hook["url"] == receiver.url);
+    let is_listed = async || {
+        let list = index.api.get(new.alice.public(), "webhooks").await.unwrap();
+        matches!(&list["webhooks"].as_array().unwrap()[..], [hook] if hook["url"] == receiver.url)
+    };
+    let is_kept = is_listed().await;
     known_bug("webhooks-need-their-old-token", "is gone", || assert!(is_kept, "the webhook is gone"));
+
+    let output = copy_webhooks(&new, "old").args(["--token", "new"]).output().unwrap();
+    assert!(output.status.success() && is_listed().await, "{output:?}");
+    let is_told =
+        async || receiver.accepted().iter().any(|(_, it)| it["type"] == "ledger.restored").then_some(());
+    eventually("the news of the restore", is_told).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
