@@ -2,6 +2,9 @@
 //!
 //! One shard holds a coin, and another is the home of a payment that spends it. Each has a backup of its own. They go back only
 //! once some store has the payment, since until then nothing could tell.
+//!
+//! The coin's shard may also have another node read the first store for it. That node may have mounted a clone of the store.
+//! One that has the asker's probe was made after it, and so is as good as a reading at that time.
 
 use crate::{Harm, Model};
 
@@ -16,6 +19,12 @@ pub enum Rule {
     AbortWaits,
     /// A payment is no sign of loss if its coin is claimed for it.
     ClaimExplains,
+    /// A reader answers only from a reading that began after the question came.
+    ReadingFollowsProbe,
+    /// A reader answers only if its store has the probe that the asker has just left.
+    ReaderSeesProbe,
+    /// An answer is for one question, and so for no later leader.
+    AnswerNamesProbe,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +55,18 @@ pub enum Step {
         shard: usize,
         store: usize,
     },
+    /// The coin's shard leaves a new probe in the first store, and asks the reader.
+    Ask,
+    ReaderReads {
+        from_clone: bool,
+    },
+    HearReader,
+}
+
+#[derive(Clone, Copy, PartialEq, Hash)]
+struct Reading {
+    has_payment: bool,
+    answers_question: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -57,6 +78,8 @@ pub struct World {
     grant: Option<u8>,
     /// The payment's timestamp, in each store that has it.
     stores: [Option<u8>; 2],
+    is_asking: bool,
+    reading: Option<Reading>,
     has_gone_back: bool,
     has_refused: bool,
     is_rival_acked: bool,
@@ -98,6 +121,17 @@ impl ColdStart {
         }
     }
 
+    fn compare(&self, world: &mut World, shard: usize, store: usize, payment: Option<u8>) {
+        let refuses = payment.is_some_and(|it| self.shows_loss(shard, world.shards[shard], it));
+        world.unread[shard][store] = refuses;
+        world.has_refused |= refuses;
+    }
+
+    fn doubt(&self, world: &mut World, shard: usize) {
+        world.unread[shard] = [true; 2];
+        world.is_asking &= shard != HOLDER || !self.has(Rule::AnswerNamesProbe);
+    }
+
     fn take(&self, mut world: World, step: Step) -> Option<World> {
         let (serves, [holder, home]) = ([HOLDER, HOME].map(|it| self.serves(&world, it)), world.shards);
         let is_free = serves[HOLDER] && holder.knows == Knowledge::Nothing;
@@ -128,16 +162,30 @@ impl ColdStart {
                 world.shards[shard].watermark += u8::from(world.shards[shard].watermark < LATEST_TICK)
             }
             Step::BackUp(shard) => world.backups[shard] = world.shards[shard],
-            Step::Restart(shard) => world.unread[shard] = [true; 2],
+            Step::Restart(shard) => self.doubt(&mut world, shard),
             Step::GoBack(shard) if world.stores != [None; 2] => {
-                (world.shards[shard], world.unread[shard]) = (world.backups[shard], [true; 2]);
-                world.has_gone_back = true;
+                (world.shards[shard], world.has_gone_back) = (world.backups[shard], true);
+                self.doubt(&mut world, shard);
             }
             Step::Read { shard, store } if world.unread[shard][store] => {
-                let refuses =
-                    world.stores[store].is_some_and(|it| self.shows_loss(shard, world.shards[shard], it));
-                world.unread[shard][store] = refuses;
-                world.has_refused |= refuses;
+                let payment = world.stores[store];
+                self.compare(&mut world, shard, store, payment);
+            }
+            Step::Ask if world.unread[HOLDER][0] => {
+                world.is_asking = true;
+                world.reading.iter_mut().for_each(|it| it.answers_question = false);
+            }
+            Step::ReaderReads { from_clone } => {
+                let has_payment = !from_clone && world.stores[0].is_some();
+                let answers_question = world.is_asking && !(from_clone && self.has(Rule::ReaderSeesProbe));
+                world.reading = Some(Reading { has_payment, answers_question });
+            }
+            Step::HearReader if world.is_asking && world.unread[HOLDER][0] => {
+                let is_taken = |it: &Reading| it.answers_question || !self.has(Rule::ReadingFollowsProbe);
+                let reading = world.reading.take().filter(is_taken)?;
+                let payment = world.stores[0].filter(|_| reading.has_payment);
+                self.compare(&mut world, HOLDER, 0, payment);
+                world.is_asking = false;
             }
             _ => return None,
         }
@@ -156,6 +204,8 @@ impl Model for ColdStart {
     fn steps(&self, world: &World, out: &mut Vec<(Step, World)>) {
         let mut steps = vec![Step::Claim, Step::Commit, Step::Resolve, Step::SpendForRival];
         steps.extend([0, 1].map(|store| Step::Upload { store }));
+        steps.extend([Step::Ask, Step::HearReader]);
+        steps.extend([false, true].map(|from_clone| Step::ReaderReads { from_clone }));
         for shard in [HOLDER, HOME] {
             steps.extend([Step::Tick, Step::BackUp, Step::Restart, Step::GoBack].map(|step| step(shard)));
             steps.extend([0, 1].map(|store| Step::Read { shard, store }));

@@ -11,12 +11,14 @@
 //! | [`notes`] | Does one history serve the ledger, whatever restores, abandonments and rebuilds overlap? |
 //! | [`revocation`] | Can a token pay once `revoke` has returned, through nodes that have not heard of that? |
 //! | [`cold_start`] | Does a shard that has gone back with its witnesses notice what the archive knows? |
+//! | [`copies`] | Does a witness that is killed while it replaces its copy find one that it may believe? |
 //! | [`gaps`] | May a follower acknowledge entries in an annex, while its log lacks older ones? |
 //!
 //! Each names its rules, and the tests show what goes wrong without each one. The models share no code with the
 //! product. `journal/decisions/witness-model.md` says what they leave out.
 
 pub mod cold_start;
+pub mod copies;
 pub mod family;
 pub mod gaps;
 pub mod group;

@@ -13,5 +13,8 @@ fn a_cold_start_needs_each_rule() {
     for rule in [ReadsEveryStore, ReadsOtherStreams, GrantCarriesWatermark, WatermarkWaits, AbortWaits] {
         assert_needed(WHOLE, ColdStart { without: Some(rule) }, &[], Harm::TwoHistories);
     }
+    for rule in [ReadingFollowsProbe, ReaderSeesProbe, AnswerNamesProbe] {
+        assert_needed(WHOLE, ColdStart { without: Some(rule) }, &[], Harm::TwoHistories);
+    }
     assert_needed(WHOLE, ColdStart { without: Some(ClaimExplains) }, &[], Harm::Waits);
 }
