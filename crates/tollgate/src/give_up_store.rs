@@ -11,7 +11,6 @@ use tollgate_archive::{Archive, ArchiveLimits, Recent, Waiver, WitnessCopy};
 use tollgate_client::ConnectArgs;
 use tollgate_node::ArchiveLocation;
 use tollgate_topology::IdRange;
-use tollgate_witness_rules::Record;
 
 use crate::endpoints::Endpoints;
 use crate::stores::StoreArgs;
@@ -108,7 +107,7 @@ async fn read_as_a_start_does(
     let store = location.store()?;
     for witness in &cluster.witnesses {
         let copy = WitnessCopy::new(store.clone(), cluster.ledger, cluster.epoch, &witness.profile.name);
-        copy.read::<Vec<Record>>().await?;
+        copy.read().await?;
     }
     let mut newest =
         Recent { archive, others: &[] }.payments_after(tollgate_process::wall_clock().0, &[IdRange::ALL]);

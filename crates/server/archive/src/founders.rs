@@ -29,8 +29,10 @@ impl Founder<'_> {
         // An empty mount point would grant every claim.
         Archive::open(store.clone(), self.ledger, self.epoch, ArchiveLimits::default()).await?;
         // A witness also writes this if it began without a claim, and to a store that has replaced another.
-        if store.get(&names::witness_copy(self.epoch, self.name)).await?.is_some() {
-            return Ok(false);
+        for file in names::witness_copies(self.epoch, self.name) {
+            if store.get(&file).await?.is_some() {
+                return Ok(false);
+            }
         }
         let (name, claim) = (names::founder(self.epoch, self.name), frame::encode(self.ledger, &disk));
         store.create(&name, claim.clone().into()).await?;

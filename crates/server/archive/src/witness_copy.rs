@@ -1,7 +1,13 @@
 //! The copy that a witness keeps of its marks. Unlike most of the archive, it is replaced in place.
+//!
+//! A store may hide a file whose replacement was cut short, or fail to read it. So the copy is kept in two files, which a round of
+//! writes replaces one after the other. It begins with one that is not sound, and ends at a failure. So one is always sound, and either has
+//! all of the last whole round. `copies` in `tollgate-witness-model` checks these rules.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::try_join_all;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::future::{join, try_join_all};
 use tollgate_archive_rules::names;
 use tollgate_payment::LedgerId;
 use tollgate_witness_rules::Record;
@@ -9,35 +15,75 @@ use tollgate_witness_rules::Record;
 use crate::archive::read_epochs;
 use crate::{Archive, ArchiveLimits, Error, Result, Store, frame, moves::read_manifest, originals};
 
-/// One witness's object in one store.
+/// One witness's copy in one store.
 #[derive(Debug, Clone)]
 pub struct WitnessCopy {
     store: Store,
     ledger: LedgerId,
     epoch: u32,
-    name: String,
+    names: [String; 2],
+}
+
+/// What each of the two files holds, if it is sound.
+#[derive(Debug, Default)]
+pub struct FoundCopy(pub [Option<Vec<Record>>; 2]);
+
+impl FoundCopy {
+    /// Those of both files. `None` if neither is sound.
+    pub fn records(&self) -> Option<Vec<Record>> {
+        self.0.iter().flatten().cloned().reduce(|first, second| [first, second].concat())
+    }
 }
 
 impl WitnessCopy {
     pub fn new(store: Store, ledger: LedgerId, epoch: u32, witness: &str) -> Self {
-        Self { store, ledger, epoch, name: names::witness_copy(epoch, witness) }
+        Self { store, ledger, epoch, names: names::witness_copies(epoch, witness) }
     }
 
-    /// `None` if the store has the epoch, but no sound copy.
-    pub async fn read<T: BorshDeserialize>(&self) -> Result<Option<T>> {
-        match self.store.get(&self.name).await?.map(|bytes| frame::decode(&self.name, self.ledger, &bytes)) {
-            None | Some(Err(Error::Damaged { .. })) => self.check_epoch(self.epoch).await.map(|()| None),
-            Some(decoded) => decoded.map(Some),
+    /// It finds nothing only if the store has the epoch, and each file is absent or fails its checksum.
+    pub async fn read(&self) -> Result<FoundCopy> {
+        let files = match join(self.read_file(0), self.read_file(1)).await {
+            (Ok(Some(first)), Err(error)) if error.is_transient() => [Some(first), None],
+            (Err(error), Ok(Some(second))) if error.is_transient() => [None, Some(second)],
+            (first, second) => [first?, second?],
+        };
+        if files == [None, None] {
+            self.check_epoch(self.epoch).await?;
+        }
+        Ok(FoundCopy(files))
+    }
+
+    async fn read_file(&self, number: usize) -> Result<Option<Vec<Record>>> {
+        let name = &self.names[number];
+        match self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)) {
+            Some(Err(Error::Damaged { .. })) => Ok(None),
+            decoded => decoded.transpose(),
         }
     }
 
     /// The records of all the sound copies of an epoch's witnesses.
     pub async fn read_all(store: &Store, ledger: LedgerId, epoch: u32) -> Result<Vec<Record>> {
         let files = store.list_at_once(&folder(epoch)).await?;
-        let witnesses = files.iter().filter_map(|name| name.strip_suffix(".marks"));
-        let copies = Vec::from_iter(witnesses.map(|it| Self::new(store.clone(), ledger, epoch, it)));
-        let records = try_join_all(copies.iter().map(Self::read::<Vec<Record>>)).await?;
+        let witnesses =
+            BTreeSet::from_iter(files.iter().filter_map(|it| Some(names::parse_witness_copy(it)?.0)));
+        let copies =
+            Vec::from_iter(witnesses.into_iter().map(|it| Self::new(store.clone(), ledger, epoch, it)));
+        let records = try_join_all(copies.iter().map(Self::read_either)).await?;
         Ok(records.into_iter().flatten().flatten().collect())
+    }
+
+    /// Every process reads every copy when it starts, so the second file is spared if the first is sound.
+    async fn read_either(&self) -> Result<Option<Vec<Record>>> {
+        match self.read_file(0).await {
+            Ok(Some(records)) => Ok(Some(records)),
+            _ => Ok(self.read().await?.records()),
+        }
+    }
+
+    /// Whether any witness of the epoch has a second file, which shows that the cluster requires format 28.
+    pub async fn are_second_files_kept(&self) -> Result<bool> {
+        let files = self.store.list_at_once(&folder(self.epoch)).await?;
+        Ok(files.iter().any(|it| matches!(names::parse_witness_copy(it), Some((_, 1)))))
     }
 
     /// The store's ledger and its last epoch, for a process that has yet to learn its own.
@@ -46,12 +92,27 @@ impl WitnessCopy {
         Ok((ledger, read_epochs(store, ledger).await?.iter().map(|it| it.number).max().unwrap_or(0)))
     }
 
-    /// Returns how many bytes it wrote.
-    pub async fn write(&self, marks: &(impl BorshSerialize + Sync)) -> Result<usize> {
+    /// Replaces each file that was just `found` to differ, and returns how many bytes it wrote. There must be no second file
+    /// while an earlier build may still run, since that would leave it behind.
+    pub async fn write(
+        &self,
+        records: &[Record],
+        found: &FoundCopy,
+        adds_second_file: bool,
+    ) -> Result<usize> {
+        let count = 1 + usize::from(adds_second_file || found.0[1].is_some());
+        let files = self.names.iter().zip(&found.0).take(count);
+        let mut behind = Vec::from_iter(files.filter(|(_, held)| held.as_deref() != Some(records)));
+        if behind.is_empty() {
+            return Ok(0);
+        }
+        behind.sort_by_key(|(_, held)| held.is_some());
         read_manifest(&self.store, Some(self.ledger)).await?;
-        let bytes = frame::encode(self.ledger, marks);
-        let length = bytes.len();
-        self.store.replace(&self.name, bytes.into()).await.map(|()| length)
+        let bytes = Bytes::from(frame::encode(self.ledger, &records));
+        for (name, _) in &behind {
+            self.store.replace(name, bytes.clone()).await?;
+        }
+        Ok(behind.len() * bytes.len())
     }
 
     /// Whether a restore has begun the next epoch.

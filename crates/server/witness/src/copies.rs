@@ -5,7 +5,7 @@
 //! 2. A copy that no store has is written anew only if the disk cannot be hiding anything: no roster on it names an
 //!    earlier start of it, one names this start, or it has [never had a copy](crate::uncopied).
 //! 3. Every second, it reads each store's copy, takes any higher marks, and replaces the copy if that is
-//!    behind. So a twin or an old disk does not lower a copy for long.
+//!    behind. So a twin or an old disk does not lower a copy for long. A copy has [two files](WitnessCopy), of which a start needs one.
 //! 4. It retires when any store has the next epoch.
 //! 5. A store that a restore has left behind, and that has no copy, counts as down unless another store is an original.
 
@@ -15,11 +15,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use futures::future::{BoxFuture, FutureExt, Shared, join_all, try_join};
+use futures::future::{BoxFuture, FutureExt, Shared, join_all, try_join3};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tollgate_archive::{Archive, Finding, Heard, Store, WitnessCopy, hear_stores};
+use tollgate_archive::{Archive, Finding, FoundCopy, Heard, Store, WitnessCopy, hear_stores};
 use tollgate_witness_rules::{Record, Standing, Witness};
 
 use crate::ClusterId;
@@ -31,6 +31,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PATIENCE: Duration = Duration::from_secs(32);
 /// How often a start that every store has answered looks whether a lost copy has been written anew.
 const RECHECK_EVERY: Duration = Duration::from_millis(200);
+/// From this format on, a copy has a second file.
+const SECOND_FILE_FORMAT: u16 = 28;
 const STOPPED: &str = "the witness has stopped";
 
 /// Where a store is, and how to open it.
@@ -89,6 +91,8 @@ struct Copier {
     /// The store, once the witness has taken whatever copy it has.
     heard: SetOnce<Archive>,
     has_copy: AtomicBool,
+    /// The store had second files at this start. A disk that is new, or from a backup, has missed the raise of the format.
+    has_second_files: AtomicBool,
     trouble: Arc<Trouble>,
     queue: DeskQueue,
     figures: Arc<CopyFigures>,
@@ -115,6 +119,7 @@ pub(crate) async fn keep(
             copies,
             heard,
             has_copy,
+            has_second_files: AtomicBool::new(false),
             trouble,
             queue: queue.clone(),
             figures: figures.clone(),
@@ -178,16 +183,27 @@ impl Copier {
 
     async fn hear(&self, patience: Duration) -> Result<()> {
         let open = async { Ok(self.copy.clone().await.archive().await?) };
-        let both = timeout(patience, try_join(open, self.take()));
-        let (archive, _) = both.await.context("the store does not answer")??;
+        let all = timeout(patience, try_join3(open, self.take(), self.look_for_second_files()));
+        let (archive, ..) = all.await.context("the store does not answer")??;
         self.figures.unread.lock().retain(|it| *it != self.trouble.location);
         _ = self.heard.set(archive);
         Ok(())
     }
 
+    async fn look_for_second_files(&self) -> Result<()> {
+        if !self.keeps_second_file().await? {
+            self.has_second_files.store(self.copy.clone().await.are_second_files_kept().await?, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn keeps_second_file(&self) -> Result<bool> {
+        let format = self.queue.visit(|desk| desk.disk.format()).await.context(STOPPED)?;
+        Ok(format >= SECOND_FILE_FORMAT || self.has_second_files.load(Relaxed))
+    }
+
     async fn refresh(&self) -> Result<()> {
-        let (archived, now) = (self.take().await?, Instant::now());
-        let has_copy = archived.is_some();
+        let ((found, has_copy), now) = (self.take().await?, Instant::now());
         let own = self.queue.visit(move |Desk { witness, uncopied, .. }| {
             let may_write = has_copy
                 || uncopied.is_noted()
@@ -197,20 +213,24 @@ impl Copier {
         });
         let own =
             own.await.context(STOPPED)?.context("its copy is missing, so its disk may be an old one")?;
-        if archived.as_ref() != Some(&own) {
-            self.write(&own).await?;
-        }
+        let bytes = self.copy.clone().await.write(&own, &found, self.keeps_second_file().await?).await?;
+        self.figures.written_bytes.fetch_add(bytes as u64, Relaxed);
         self.note_copy().await?;
         self.figures.copied.lock()[self.number] = now;
         Ok(())
     }
 
-    /// Gives the witness this store's copy, and returns that.
-    async fn take(&self) -> Result<Option<Vec<Record>>> {
-        let Some(archived) = self.read().await? else {
-            return self.check_not_left_behind().await.map(|()| None);
+    /// Gives the witness this store's copy. Returns what was found, and whether there was anything to take.
+    async fn take(&self) -> Result<(FoundCopy, bool)> {
+        let copy = self.copy.clone().await;
+        let (found, is_superseded) = tokio::try_join!(copy.read(), copy.is_superseded())?;
+        let mut taken = found.records();
+        if is_superseded {
+            taken.get_or_insert_default().push(Record::Retired);
+        }
+        let Some(taken) = taken else {
+            return self.check_not_left_behind().await.map(|()| (found, false));
         };
-        let taken = archived.clone();
         let taking = self.queue.visit(|desk| {
             let was_retired = desk.witness.standing() == Standing::Retired;
             desk.witness.take_copy(taken);
@@ -220,7 +240,7 @@ impl Copier {
         });
         taking.await.context(STOPPED)?;
         self.note_copy().await?;
-        Ok(Some(archived))
+        Ok((found, true))
     }
 
     /// A first copy in such a store would make the lack of one in the true stores look like a loss.
@@ -241,22 +261,6 @@ impl Copier {
             self.queue.visit(|desk| desk.uncopied.withdraw()).await.context(STOPPED)??;
             self.has_copy.store(true, Relaxed);
         }
-        Ok(())
-    }
-
-    async fn read(&self) -> Result<Option<Vec<Record>>> {
-        let copy = self.copy.clone().await;
-        let (mut archived, is_superseded) =
-            tokio::try_join!(copy.read::<Vec<Record>>(), copy.is_superseded())?;
-        if is_superseded && !archived.iter().flatten().any(|it| *it == Record::Retired) {
-            archived.get_or_insert_default().push(Record::Retired);
-        }
-        Ok(archived)
-    }
-
-    async fn write(&self, records: &Vec<Record>) -> Result<()> {
-        let bytes = self.copy.clone().await.write(records).await?;
-        self.figures.written_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
 }

@@ -33,7 +33,7 @@ pub struct DeskQueue(mpsc::UnboundedSender<Job>);
 
 pub struct Desk {
     pub witness: Witness,
-    disk: Disk,
+    pub(crate) disk: Disk,
     pub(crate) uncopied: Uncopied,
     identity: Identity,
     /// How many of the witness's revoked names the identity has been given.

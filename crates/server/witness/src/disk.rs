@@ -93,6 +93,11 @@ impl Disk {
         Ok((Self { id: label.disk, file, _lock: lock }, decode(&records)?))
     }
 
+    /// No build without this format can open the disk.
+    pub fn format(&self) -> u16 {
+        self.file.format()
+    }
+
     /// Shuts builds that lack this format out of the disk. It does nothing if this build is one of them.
     pub fn require_format(&mut self, format: u16, witness: &mut Witness) -> io::Result<()> {
         if format > self.file.format() && offered_formats().contains(format) {

@@ -71,8 +71,11 @@ impl TestCluster {
         let now = Some(std::time::SystemTime::now());
         for store in self.local.archive_dirs() {
             for witness in self.local.witnesses().iter().filter(|it| it.pid().is_some()) {
-                let file = store.join(tollgate_archive::names::witness_copy(0, &witness.name));
-                eventually("a copy of the marks", async || (written(&file) > now).then_some(())).await;
+                let files = tollgate_archive::names::witness_copies(0, &witness.name);
+                let [first, second] = files.map(|it| store.join(it));
+                // There is no second file before format 28.
+                let is_copied = || written(&first) > now && written(&second).is_none_or(|it| Some(it) > now);
+                eventually("a copy of the marks", async || is_copied().then_some(())).await;
             }
         }
     }

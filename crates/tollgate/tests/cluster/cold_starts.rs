@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use tollgate_admin::AlarmKind;
+use tollgate_archive::names;
 use tollgate_bench::endpoints_of;
 use tollgate_client::{Client, Error};
 use tollgate_node::DataDir;
@@ -112,11 +113,26 @@ async fn a_lost_store_is_given_up_for_one_start_of_the_witnesses_until_it_is_rep
 async fn a_store_that_fails_for_one_copy_of_marks_can_be_given_up() {
     let (mut cluster, coins) = after_a_power_cut().await;
     let store = cluster.local.archive_dir();
-    let marks = store.join(COPIES_OF_MARKS).join("witness-1.marks");
-    fs::remove_file(&marks).and_then(|()| symlink(&marks, &marks)).unwrap();
+    for marks in names::witness_copies(0, "witness-1").map(|it| store.join(it)) {
+        fs::remove_file(&marks).and_then(|()| symlink(&marks, &marks)).unwrap();
+    }
     cluster.power_on();
     cluster.own_alarm(0, "cannot read the archive").await;
     run(&mut tollgate(&cluster, &format!("give-up-store {} --no-disk-went-back", store.display())));
+    cluster.assert_spendable(&coins).await;
+}
+
+/// The power failed while each witness was replacing a file in each store, and the stores hide those files or cannot read them.
+#[tokio::test]
+async fn files_of_marks_that_a_power_cut_has_spoilt_hold_up_no_payment() {
+    let (mut cluster, coins) = after_a_power_cut().await;
+    let stores = cluster.local.archive_dirs();
+    for (number, witness) in cluster.local.witnesses().iter().enumerate() {
+        let files = stores.each_ref().map(|it| it.join(&names::witness_copies(0, &witness.name)[number % 2]));
+        files.iter().for_each(|it| fs::remove_file(it).unwrap());
+        symlink(&files[0], &files[0]).unwrap();
+    }
+    cluster.power_on();
     cluster.assert_spendable(&coins).await;
 }
 
@@ -148,7 +164,7 @@ async fn a_shard_that_went_back_notices_that_another_shards_payment_spent_its_co
 
     // A segment that no store shows soundly is not an empty one, and one sound copy is enough.
     cluster.local.cut_power();
-    let stream = tollgate_archive::names::stream(0, shards[1].group.first());
+    let stream = names::stream(0, shards[1].group.first());
     let segments = cluster.local.archive_dirs().map(|store| tables(&store.join(&stream)).remove(0));
     let sound = fs::read(&segments[0]).unwrap();
     segments.iter().for_each(|segment| fs::write(segment, vec![0; sound.len()]).unwrap());

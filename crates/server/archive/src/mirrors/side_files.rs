@@ -188,7 +188,9 @@ pub(crate) async fn side_file(
         frame::decode::<u64>(name, ledger, &file)?;
     } else if name.starts_with(&(notes::folder(present) + "/")) && name.ends_with(".json") {
         decode_json::<IgnoredAny>(name, Some(ledger), &file)?;
-    } else if name.starts_with(&(witness_copy::folder(present) + "/")) && name.ends_with(".marks") {
+    } else if name.starts_with(&(witness_copy::folder(present) + "/"))
+        && names::parse_witness_copy(name).is_some()
+    {
         frame::decode::<Vec<Record>>(name, ledger, &file)?;
     } else if name.starts_with(upgrade::NOTES) {
         frame::decode::<Vec<u8>>(name, ledger, &file)?;

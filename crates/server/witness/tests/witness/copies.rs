@@ -1,16 +1,31 @@
 use std::fs;
 
 use tollgate_archive::{ArchiveLimits, Epoch, EpochCut, Predecessor, Waiver, WitnessCopy, names};
-use tollgate_known_bug::known_bug;
 
 use super::*;
 
-async fn archived_count(site: &Site, store: usize) -> Option<u64> {
+fn files_in(site: &Site, store: usize) -> [PathBuf; 2] {
+    names::witness_copies(0, "w").map(|name| site.stores[store].join(name))
+}
+
+async fn archived_counts(site: &Site, store: usize) -> [Option<u64>; 2] {
     let copy = WitnessCopy::new(Store::directory(&site.stores[store]).unwrap(), CLUSTER.ledger, 0, "w");
-    match copy.read::<Vec<Record>>().await.unwrap()?.first()? {
+    copy.read().await.unwrap().0.map(|file| match file?.first()? {
         Record::Mark(_, mark) => Some(mark.count),
         Record::Retired | Record::Restore(_) | Record::Revoked(_) | Record::Rotation(_) => None,
-    }
+    })
+}
+
+/// `None` unless both files have the same mark.
+async fn archived_count(site: &Site, store: usize) -> Option<u64> {
+    let [first, second] = archived_counts(site, store).await;
+    first.filter(|_| first == second)
+}
+
+/// A link to itself fails every read until it is replaced, as a rotten file does.
+fn make_unreadable(file: &PathBuf) {
+    let link = file.with_extension("link");
+    std::os::unix::fs::symlink(file, &link).and_then(|()| fs::rename(link, file)).unwrap();
 }
 
 /// A mark in a roster that names the witness's present start.
@@ -39,13 +54,13 @@ async fn an_old_disk_counts_only_once_it_has_the_marks_of_its_copy() {
     let (site, mut node, old_disk) = stopped_witness().await;
     let away = site.folder.path().join("away");
     fs::write(site.marks_file(), old_disk).unwrap();
-    fs::remove_file(site.stores[0].join(names::witness_copy(0, "w"))).unwrap();
+    files_in(&site, 0).iter().try_for_each(fs::remove_file).unwrap();
     fs::rename(&site.stores[1], &away).unwrap();
     let _witness = site.start().await;
     until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 1)).await;
     let reply = node.ask(None).await;
     assert_eq!((reply.standing, count_in(&reply)), (Standing::Unchecked, Some(1)));
-    assert_eq!(archived_count(&site, 0).await, None);
+    assert_eq!(archived_counts(&site, 0).await, [None; 2]);
 
     fs::rename(away, &site.stores[1]).unwrap();
     assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
@@ -55,8 +70,8 @@ async fn an_old_disk_counts_only_once_it_has_the_marks_of_its_copy() {
 #[tokio::test]
 async fn lost_copies_are_written_again_once_a_roster_names_the_new_start() {
     let (site, mut node, _) = stopped_witness().await;
-    fs::remove_file(site.stores[0].join(names::witness_copy(0, "w"))).unwrap();
-    fs::write(site.stores[1].join(names::witness_copy(0, "w")), "damaged").unwrap();
+    files_in(&site, 0).iter().try_for_each(fs::remove_file).unwrap();
+    files_in(&site, 1).iter().try_for_each(|file| fs::write(file, "damaged")).unwrap();
     let _witness = site.start().await;
     until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 1)).await;
     assert_eq!(node.ask(None).await.standing, Standing::Unchecked);
@@ -68,27 +83,81 @@ async fn lost_copies_are_written_again_once_a_roster_names_the_new_start() {
     }
 }
 
-/// A link to itself fails every read until it is replaced, as a rotten file does.
 #[tokio::test]
 async fn a_copy_that_cannot_be_read_is_written_again() {
     let (site, mut node, _) = stopped_witness().await;
     let _witness = site.start().await;
     node.read_until(Standing::Checked).await;
-    let file = site.stores[0].join(names::witness_copy(0, "w"));
-    let link = site.folder.path().join("link");
-    std::os::unix::fs::symlink(&file, &link).unwrap();
-    fs::rename(link, &file).unwrap();
-    let naming = naming_mark(&mut node, 2, 5).await;
-    node.ask(naming).await;
-    until(async || archived_count(&site, 1).await == Some(5)).await;
-    let is_behind = async || node.client.status(ID).await.is_ok_and(|it| it.archive_lag_ms > Some(3_000));
-    until(async || !file.is_symlink() || is_behind().await).await;
-    known_bug("unreadable-copy-of-marks", "still unreadable", || {
-        assert!(fs::read(&file).is_ok(), "the copy is still unreadable")
-    });
+    for (file, count) in files_in(&site, 0).iter().zip(5..) {
+        make_unreadable(file);
+        let naming = naming_mark(&mut node, 2, count).await;
+        node.ask(naming).await;
+        until(async || archived_count(&site, 0).await == Some(count)).await;
+    }
+}
 
-    fs::remove_file(file).unwrap();
-    until(async || archived_count(&site, 0).await == Some(5)).await;
+/// The witness was killed while it replaced that file in every store.
+#[tokio::test]
+async fn an_old_disk_gets_its_marks_although_either_file_is_hidden_or_unreadable_in_every_store() {
+    let (site, mut node, old_disk) = stopped_witness().await;
+    for (number, is_hidden) in [(0, true), (1, true), (0, false), (1, false)] {
+        for file in [0, 1].map(|store| files_in(&site, store)[number].clone()) {
+            if is_hidden { fs::remove_file(file).unwrap() } else { make_unreadable(&file) }
+        }
+        fs::write(site.marks_file(), &old_disk).unwrap();
+        let witness = site.start().await;
+        assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
+        for store in 0..2 {
+            until(async || archived_count(&site, store).await == Some(2)).await;
+        }
+        witness.stop().await;
+    }
+}
+
+/// That store may be the only one with the highest marks.
+#[tokio::test]
+async fn a_store_with_one_file_unreadable_and_the_other_absent_has_not_answered() {
+    let (site, mut node, _) = stopped_witness().await;
+    let [first, second] = files_in(&site, 0);
+    make_unreadable(&first);
+    fs::remove_file(&second).unwrap();
+    let _witness = site.start().await;
+    until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 1)).await;
+    assert_eq!(node.ask(None).await.standing, Standing::Unchecked);
+    assert!(first.is_symlink() && !second.exists());
+}
+
+/// A folder cannot be replaced.
+#[tokio::test]
+async fn the_only_sound_file_is_not_replaced() {
+    for number in 0..2 {
+        let (site, mut node, _) = stopped_witness().await;
+        let file = &files_in(&site, 0)[number];
+        fs::remove_file(file).and_then(|()| fs::create_dir_all(file.join("in-the-way"))).unwrap();
+        let _witness = site.start().await;
+        for count in [5, 6] {
+            let naming = naming_mark(&mut node, 2, count).await;
+            node.ask(naming).await;
+            until(async || archived_count(&site, 1).await == Some(count)).await;
+        }
+        assert_eq!(archived_counts(&site, 0).await[1 - number], Some(2));
+    }
+}
+
+/// A build with only format 27 would leave a second file behind.
+#[tokio::test]
+async fn a_disk_in_format_27_gets_a_second_file_only_beside_that_of_another_witness() {
+    let site = Site::new(2).await;
+    create_disk(&site.data_dir(), CLUSTER, "w", FIRST_DISK.0, 27).unwrap();
+    let other = WitnessCopy::new(Store::directory(&site.stores[1]).unwrap(), CLUSTER.ledger, 0, "other");
+    other.write(&[], &Default::default(), true).await.unwrap();
+    let (_witness, mut node) = (site.start().await, site.node());
+    for count in [1, 2] {
+        let naming = naming_mark(&mut node, 1, count).await;
+        node.ask(naming).await;
+        until(async || archived_counts(&site, 0).await == [Some(count), None]).await;
+        until(async || archived_count(&site, 1).await == Some(count)).await;
+    }
 }
 
 #[tokio::test]
@@ -121,7 +190,10 @@ async fn a_witness_begins_no_copy_in_a_store_that_a_restore_left_behind_unless_a
     let naming = naming_mark(&mut node, 1, 1).await;
     node.ask(naming).await;
     until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 2)).await;
-    assert_eq!((node.ask(None).await.standing, archived_count(&site, 0).await), (Standing::Unchecked, None));
+    assert_eq!(
+        (node.ask(None).await.standing, archived_counts(&site, 0).await),
+        (Standing::Unchecked, [None; 2])
+    );
     witness.stop().await;
 
     site.stores = stores[1..].into();
@@ -138,7 +210,7 @@ async fn a_witness_begins_no_copy_in_a_store_that_a_restore_left_behind_unless_a
 #[tokio::test]
 async fn a_witness_that_never_had_a_copy_is_checked_without_writing_one() {
     let site = Site::new(1).await;
-    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    let [file, _] = files_in(&site, 0);
     std::os::unix::fs::symlink("nowhere/at-all", file.parent().unwrap()).unwrap();
     let _witness = site.start().await;
     site.node().read_until(Standing::Checked).await;
@@ -168,7 +240,7 @@ async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() 
     let site = Site::new(2).await;
     let (witness, mut node) = (site.start().await, site.node());
     witness.until_ready().await;
-    let files = Vec::from_iter(site.stores.iter().map(|it| it.join(names::witness_copy(0, "w"))));
+    let files = [0, 1].map(|store| files_in(&site, store));
     let mut earlier = Vec::new();
     for count in [1, 2] {
         let naming = naming_mark(&mut node, 1, count).await;
@@ -176,7 +248,7 @@ async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() 
         for store in 0..2 {
             until(async || archived_count(&site, store).await == Some(count)).await;
         }
-        earlier.push([&site.marks_file(), &files[0]].map(|file| fs::read(file).unwrap()));
+        earlier.push([&site.marks_file(), &files[0][0]].map(|file| fs::read(file).unwrap()));
     }
     witness.stop().await;
     let ([old_disk, old_copy], mut damaged) = (&earlier[0], earlier[1][1].clone());
@@ -185,7 +257,9 @@ async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() 
     for (store, contents) in
         [None, Some(&damaged), Some(old_copy)].into_iter().flat_map(|it| [(0, it), (1, it)])
     {
-        contents.map_or_else(|| fs::remove_file(&files[store]), |it| fs::write(&files[store], it)).unwrap();
+        for file in &files[store] {
+            contents.map_or_else(|| fs::remove_file(file), |it| fs::write(file, it)).unwrap();
+        }
         fs::write(site.marks_file(), old_disk).unwrap();
         let witness = site.start().await;
         assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
@@ -198,7 +272,7 @@ async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() 
 #[tokio::test]
 async fn a_store_that_hangs_leaves_a_start_unchecked_and_holds_up_no_mark_and_no_other_copy() {
     let (site, mut node, old_disk) = stopped_witness().await;
-    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    let [file, _] = files_in(&site, 0);
     fs::remove_file(&file).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
     fs::write(site.marks_file(), old_disk).unwrap();
@@ -224,7 +298,7 @@ async fn a_store_that_hangs_leaves_a_start_unchecked_and_holds_up_no_mark_and_no
 #[tokio::test]
 async fn a_running_witness_raises_a_copy_that_another_write_has_lowered() {
     let (site, mut node, _) = stopped_witness().await;
-    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    let [file, _] = files_in(&site, 0);
     let (earlier, _witness) = (fs::read(&file).unwrap(), site.start().await);
     node.read_until(Standing::Checked).await;
     let naming = naming_mark(&mut node, 2, 5).await;

@@ -45,7 +45,8 @@ async fn ledger() -> (Model, AuditRecord) {
     for (number, archive) in model.archives().await.iter().enumerate() {
         archive.store_rotation(&rotation).await.unwrap();
         archive.store_order(&order).await.unwrap();
-        WitnessCopy::new(model.stores[number].clone(), LEDGER, 1, "w").write(&witnessed).await.unwrap();
+        let copy = WitnessCopy::new(model.stores[number].clone(), LEDGER, 1, "w");
+        copy.write(&witnessed, &Default::default(), true).await.unwrap();
         seal(&model, number, 0, None).await;
     }
     (model, record)
