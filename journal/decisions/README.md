@@ -67,6 +67,7 @@
 
 ## Witnesses
 
+- [After a power cut, one node reads each store for all](one-reader-after-a-power-cut.md)
 - [One way to commit: with witnesses](one-way.md)
 - [Forming, watching and changing witnesses](operating-witnesses.md)
 - [Marks overlap under one number](overlapping-marks.md)

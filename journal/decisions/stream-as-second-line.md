@@ -4,7 +4,7 @@ Subject: Witnesses
 
 - **Decision:** While most of the starts that a roster names have ended, a shard's leader refuses requests and logs no new roster, until every store has shown that it has nothing which the leader has forgotten.
 - **Status:** In use.
-- **Key figure:** After a power cut, each shard makes about four requests for each stream in each store. No payment waits for it otherwise.
+- **Key figure:** After a power cut, each store gets about three requests for each stream, in each round of [its reader](one-reader-after-a-power-cut.md). No payment waits for it otherwise.
 - **What lost:** Waiting for an ordinary upload, and a check by the witnesses.
 
 ## The problem
@@ -28,7 +28,7 @@ A founding roster is exempt, so that a new cluster needs no store.
 
 1. It logs no time, so its watermark stays. It refuses Aborts too.
 2. In each store, its own stream must end within its spool.
-3. In each store, it reads every stream backwards as far as its watermark. It must have the record of each such payment in its range, and each input in its range must be spent, or claimed for that payment.
+3. In each store, it or another node reads every stream backwards as far as its watermark. It must have the record of each such payment in its range, and each input in its range must be spent, or claimed for that payment.
 4. A store counts if it has the identity that the node knows, or is an original. A file that is damaged there must be read from another original.
 5. A [waiver](../fixed-bugs/silent-store-taken-for-empty.md) of the witnesses' present starts excuses the stores that do not hold it.
 

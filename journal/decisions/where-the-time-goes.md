@@ -57,7 +57,7 @@ We infer, and have not shown, that 100 ms needs fewer hops for each payment or m
 - **A repair was undone and begun again** nine times, mostly onto the same node, and took two minutes longer than it needed to. [That is fixed](../fixed-bugs/repair-undone-at-a-peak.md), but has not run there again.
 - **After every process was killed, 36 shards waited four minutes for one witness.** Both stores told it that the copy of its marks did not exist, so it could not rule out an old disk, and waited as it should. Then it found a copy and went on.
   We guess that it was killed while replacing both, and that MinIO hid each half-replaced object until it had healed it. We did not trace that.
-- **The stores answered 429** during the drain and after the restart, when many new leaders [list every stream](../open-bugs/cold-start-lists-every-stream.md).
+- **The stores answered 429** during the drain and after the restart, when many new leaders [list every stream](../fixed-bugs/cold-start-lists-every-stream.md).
 - **Disks of 24 GB were tight.** The log took up to 7.6 GB, and the reserve 10. The sizing table now says 30.
 - **A restart takes 23 s even with 17 million coins,** most of it in replaying the log. A second fault in that team meanwhile stops its shards.
 - We spoiled the closing check of `tollgate-chaos` by killing the cluster during it. It looks up acks at the run's own rate, so it takes as long as the run.
@@ -125,7 +125,7 @@ Many changes came between the two builds, and the hosts differed, so we cannot s
 
 ### Other things that these runs showed
 
-- At f65060c8, a restart of every process left most shards refusing for minutes, while [each leader listed every stream](../open-bugs/cold-start-lists-every-stream.md). The second such restart had not ended after five minutes, when we gave up. At e707171a two restarts with no load took 159 s and under 73.
+- At f65060c8, a restart of every process left most shards refusing for minutes, while [each leader listed every stream](../fixed-bugs/cold-start-lists-every-stream.md). The second such restart had not ended after five minutes, when we gave up. At e707171a two restarts with no load took 159 s and under 73.
 - We twice lost a window because the generator ran out of coins after about 60 million payments from 100 million. [One unanswered payment made it forget its coins](../fixed-bugs/one-unanswered-payment-lost-all-coins.md).
 - We first took a credit threshold of 88% for a large gain with a zone killed: p99 fell from 4,293 to 516 ms. The control on the same hosts then had 475. Only turns on one set of hosts compare, and even their noise changes within minutes.
 - A ledger on 63 machines ran `gateways` at 250,000 a second with a zone killed, before any of these changes, and accepted 248,000. So much of the first run's shortfall was probably its 819 shards.

@@ -103,6 +103,7 @@
 - [`witness abandon` revived a cluster that a restore had retired](abandoning-revives-a-retired-cluster.md)
 - [`witness abandon` timed out beside a silent store and a silent node](abandoning-times-out.md)
 - [`witness abandon` trusted a survivor that had last read the archive before the restore](abandoning-trusts-an-old-reading.md)
+- [After a power cut, every leader listed every stream](cold-start-lists-every-stream.md)
 - [After a power cut, each shard read every stream for itself](cold-start-reads-too-much.md)
 - [After the witnesses restarted, a node's shards waited for each other's reads](cold-start-waited-for-itself.md)
 - [A shard that had forgotten a roster without a quorum raised no alarm](forgotten-roster-raises-no-alarm.md)
@@ -116,6 +117,7 @@
 - [A slow or failing store was taken for an empty one, and a cluster that had gone back spent a coin twice](silent-store-taken-for-empty.md)
 - [A shard that had gone back spent a coin again, although the archive had the first spend in another shard's stream](spent-for-another-shard.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
+- [A witness waited for a copy of its marks that the stores hid, or could not read](unreadable-copy-of-marks.md)
 - [A witness that was seated during an outage of the archive blocked the next full start](witness-seated-without-a-copy.md)
 
 ## Disks and memory

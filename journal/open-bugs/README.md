@@ -11,7 +11,6 @@
 - [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
-- [After a power cut, every leader lists every stream](cold-start-lists-every-stream.md)
 - [Wide payments that are rejected can take 450 MB of a leader's memory](contested-coins-fill-a-leader.md)
 - [In the simulator, slow leaders sometimes do less than they could](credit-holds-back-slow-leaders.md)
 - [A node is given up if it is cut from a leader that leads the directory and all its groups](cut-node-with-one-leader.md)
@@ -96,7 +95,6 @@
 - [After a long outage, transfers, balances and the wallet can stop until ledger time has caught up](transfers-stop-after-an-outage.md)
 - [A replica that gives up its state does not compare the entries that it has not applied](unapplied-entries-are-not-compared.md)
 - [If one shard is far wider than the others, all transfers stall for seconds at a time](unequal-shards-stall-transfers.md)
-- [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
 - [After an outage, `restore plan --until TIME` keeps payments that were made after TIME](until-keeps-later-payments.md)
 - [Release 1.2.0 broke some programs of 1.1.0](upgrades-broke-programs.md)
 - [While a shard is down, requests with `wait_for=now` outlast their `timeout_s`](waits-queue-while-a-shard-is-down.md)

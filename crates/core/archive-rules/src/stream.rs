@@ -35,7 +35,7 @@ pub struct Accepted {
     pub id: PaymentId,
     /// One more than that of the stream's previous payment.
     pub serial: u64,
-    /// Unix microseconds. Within a shard, timestamps ascend with the serial. Only the feed relies on that.
+    /// Unix microseconds. Within a shard, timestamps ascend with the serial.
     pub timestamp: u64,
     /// The submission, exactly as it was sent.
     pub signed: Bytes,

@@ -4,14 +4,16 @@
 //! listed file must be read soundly from some store, since a store that throttles its readers looks as if it were damaged.
 
 use std::cmp::Reverse;
+use std::iter::successors;
 
 use futures::future::{TryFutureExt, join_all, ready, try_join_all};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
-use tollgate_archive_rules::{Accepted, Record, names};
+use tollgate_archive_rules::{Accepted, Record, SegmentHeader, names};
 use tollgate_topology::IdRange;
 
-use crate::{Archive, Error, OpenSegment, Result, reach::Reach, table};
+use crate::table::{self, Index};
+use crate::{Archive, Error, OpenSegment, Result, reach::Reach};
 
 /// A directory takes as many calls at once.
 const STREAMS_AT_ONCE: usize = 48;
@@ -21,20 +23,27 @@ const SEGMENTS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: u64 = 8 << 20;
 /// How many of a stream's segments are dated together, before it is as many as may be. Usually the newest is too early.
 const FIRST_STRIDES: [usize; 2] = [1, 8];
-/// All leaders read at once, and may overload the store. One failed call should not have a node begin again with every stream.
+/// The store may be overloaded. One failed call should not have a node begin again with every stream.
 const RETRIES: usize = 2;
 
 struct ListedSegment {
     start: u64,
     name: String,
+    /// The first record that is to be read, unless all are, and the size from there on.
+    position: Option<u64>,
     size_bytes: u64,
 }
 
 enum Relevance {
-    /// So is every segment before it, since timestamps ascend within a stream.
+    /// Neither it nor any segment before it is wanted, since timestamps ascend within a stream.
     TooEarly,
     Elsewhere,
     Wanted,
+    /// All that comes before this position is too early.
+    WantedFrom {
+        position: u64,
+        size_bytes: u64,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -58,15 +67,14 @@ impl<'a> Recent<'a> {
     /// Payments whose timestamps are above `time`, a few segments' worth at a time, in no order. They include all that lie in one
     /// of the `ranges`, or spend a coin there.
     pub fn payments_after(self, time: u64, ranges: &'a [IdRange]) -> BoxStream<'a, Result<Vec<Accepted>>> {
-        let read = move |names: Vec<String>| async move {
-            let segments =
-                try_join_all(names.iter().map(|name| self.soundly(|it| it.read_segment(name)))).await?;
-            let payments = segments.into_iter().flatten().flat_map(|it| it.payments);
+        let read = move |batch: Vec<ListedSegment>| async move {
+            let reads = batch.iter().map(|segment| self.soundly(|it| read_payments(it, segment)));
+            let payments = try_join_all(reads).await?.into_iter().flatten().flatten();
             Ok(payments.filter(|it| it.timestamp > time).collect())
         };
         // The search ends before the reads begin. If it were paused for them, it would keep the store's calls that they wait for.
-        let names = self.search(time, ranges).map_ok(|all| stream::iter(batches(all)).map(Ok));
-        names.try_flatten_stream().and_then(read).boxed()
+        let wanted = self.search(time, ranges).map_ok(|all| stream::iter(batches(all)).map(Ok));
+        wanted.try_flatten_stream().and_then(read).boxed()
     }
 
     async fn search(self, time: u64, ranges: &[IdRange]) -> Result<Vec<ListedSegment>> {
@@ -109,6 +117,10 @@ impl<'a> Recent<'a> {
                         Some(Relevance::TooEarly) => return Ok(wanted),
                         Some(Relevance::Elsewhere) => {}
                         Some(Relevance::Wanted) | None => wanted.push(segment),
+                        Some(Relevance::WantedFrom { position, size_bytes }) => {
+                            wanted.push(ListedSegment { position: Some(position), size_bytes, ..segment });
+                            return Ok(wanted);
+                        }
                     }
                 }
             }
@@ -130,6 +142,7 @@ impl<'a> Recent<'a> {
                 segments.extend(names::parse_segment(&name).map(|(start, _)| ListedSegment {
                     start,
                     name,
+                    position: None,
                     size_bytes,
                 }))
             };
@@ -158,13 +171,14 @@ impl<'a> Recent<'a> {
     }
 }
 
-fn batches(segments: Vec<ListedSegment>) -> Vec<Vec<String>> {
-    let (mut batches, mut bytes) = (Vec::<Vec<String>>::new(), 0);
-    for ListedSegment { name, size_bytes, .. } in segments {
+fn batches(segments: Vec<ListedSegment>) -> Vec<Vec<ListedSegment>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<ListedSegment>>::new(), 0);
+    for segment in segments {
+        let size_bytes = segment.size_bytes;
         match batches.last_mut().filter(|it| it.len() < SEGMENTS_AT_ONCE && bytes < BYTES_AT_ONCE) {
-            Some(batch) => batch.push(name),
+            Some(batch) => batch.push(segment),
             None => {
-                batches.push(vec![name]);
+                batches.push(vec![segment]);
                 bytes = 0;
             }
         }
@@ -187,13 +201,47 @@ async fn relevance(
         return Ok(Some(if is_early { Relevance::TooEarly } else { Relevance::Wanted }));
     };
     let is_asked = |range: &IdRange| ranges.iter().any(|it| it.overlaps(range));
-    Ok(Some(if latest <= time {
-        Relevance::TooEarly
-    } else if is_asked(&index.header.start.range) || spent.iter().any(is_asked) {
-        Relevance::Wanted
-    } else {
-        Relevance::Elsewhere
+    let is_wanted = latest > time && (is_asked(&index.header.start.range) || spent.iter().any(is_asked));
+    Ok(Some(match (is_wanted, index.header.earliest <= time) {
+        (false, true) => Relevance::TooEarly,
+        (false, false) => Relevance::Elsewhere,
+        (true, true) => find_late_rows(archive, name, &index, time).await?,
+        (true, false) => Relevance::Wanted,
     }))
+}
+
+/// A shard's first segment after a power cut has seconds of payments, of which only the last few are above any watermark.
+async fn find_late_rows(
+    archive: &Archive,
+    name: &str,
+    index: &Index<SegmentHeader>,
+    time: u64,
+) -> Result<Relevance> {
+    let (count, start) = (index.groups.len(), index.header.start);
+    for first in
+        successors(Some(1), |it| Some(it * 4)).map_while(|back| count.checked_sub(back).filter(|it| *it > 0))
+    {
+        let bytes = archive.store.get_range(name, index.bytes_of(&(first..first + 1))).await?;
+        let rows =
+            index.decode::<Accepted>(name, first..first + 1, bytes.ok_or_else(|| Error::missing(name))?)?;
+        if let Some(row) = rows.first().filter(|it| it.timestamp <= time) {
+            let (position, rest) =
+                (start.position + row.serial - start.serial - 1, index.bytes_of(&(first..count)));
+            return Ok(Relevance::WantedFrom { position, size_bytes: rest.end - rest.start });
+        }
+    }
+    Ok(Relevance::Wanted)
+}
+
+async fn read_payments(archive: &Archive, listed: &ListedSegment) -> Result<Option<Vec<Accepted>>> {
+    if let Some(position) = listed.position
+        && let Some(segment) = open(archive, &listed.name).await?.filter(|it| it.holds(position))
+    {
+        let (records, _) = archive.read_records(&segment, position, u32::MAX.into()).await?;
+        let payment = |record| if let Record::Payment(it) = record { Some(it) } else { None };
+        return Ok(Some(records.into_iter().filter_map(payment).collect()));
+    }
+    Ok(archive.read_segment(&listed.name).await?.map(|it| it.payments))
 }
 
 /// Whether the segment has a last payment, at or below `time`. Its watermark may be lower than that payment's timestamp.

@@ -16,8 +16,9 @@ use tollgate_topology::{ClientId, GroupId, NodeId};
 use crate::health::ArchiveFigures;
 use crate::old_ids::Query;
 use crate::ration::ReadRation;
+use crate::readings::{Readings, Rounds};
 use crate::routine::RoutinePace;
-use crate::shared_scan::SharedScan;
+use crate::shared_scan::WaitingShard;
 use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
@@ -55,8 +56,9 @@ pub struct Archiver {
     pub(crate) spool_reads: ReadRation<NodeId>,
     /// The same, for the pages of spools that are on disk.
     pub(crate) page_reads: ReadRation<NodeId>,
-    /// One for each store.
-    pub(crate) scans: Vec<SharedScan>,
+    /// One of each for each store.
+    pub(crate) scans: Vec<Rounds<WaitingShard>>,
+    pub(crate) readings: Vec<Readings>,
     /// Where each shard's spool ended when it was last found to lack something that the archive has.
     pub(crate) last_losses: parking_lot::Mutex<BTreeMap<GroupId, u64>>,
     /// How far the exports are behind, if that is too far.
@@ -78,7 +80,8 @@ impl Archiver {
         Self {
             settings,
             pace: if has_bucket { RoutinePace::BUCKETS } else { RoutinePace::DIRECTORIES },
-            scans: archive.stores.stores().iter().map(|_| SharedScan::default()).collect(),
+            scans: archive.stores.stores().iter().map(|_| Rounds::default()).collect(),
+            readings: archive.stores.stores().iter().map(|_| Readings::default()).collect(),
             archive,
             view,
             lanes,

@@ -4,7 +4,7 @@
 //! spool, and it knows what each payment above its watermark has done to its range. A payment under a claim that it has
 //! forgotten is always above that watermark. `cold_start` in `tollgate-witness-model` checks these rules.
 //!
-//! The comparison only reads, and asks no other node. So neither a full store nor a silent panel holds it up. A shard that fails
+//! The comparison needs no write and no other node, though [it uses both](crate::readers) if it can. So neither a full store nor a silent panel holds it up. A shard that fails
 //! it [tells the stores](Archive::note_went_back), for a restore to find.
 
 use std::sync::Arc;
@@ -18,7 +18,8 @@ use tollgate_topology::{GroupId, Incarnation};
 
 use crate::archiver::Archiver;
 use crate::health::Work;
-use crate::shared_scan::{Question, find_forgotten, others};
+use crate::readings::{Question, others};
+use crate::shared_scan::find_forgotten;
 
 /// A store that hangs delays the alarm by this much.
 const NOTE_WITHIN: Duration = Duration::from_secs(5);
@@ -110,8 +111,8 @@ impl<'a> Check<'a> {
         // The range at the spool's front includes the present one.
         let range = from.cursor(store.ledger(), store.epoch().number).range;
         let recent = Recent { archive: store, others: &others(self.archiver, store) };
-        let question = Question { group: self.group, range, watermark: slice.watermark };
-        let forgotten = find_forgotten(self.archiver, number, question);
+        let question = Question { range, watermark: slice.watermark };
+        let forgotten = find_forgotten(self.archiver, number, self.group, question);
         if recent.stream_passes(range.first, slice.end.position).await? {
             return Ok(Some(Loss::OwnRecord));
         }

@@ -8,6 +8,8 @@ use tollgate_feed::{FeedFilter, FeedPlace};
 use tollgate_mesh::Caller;
 use tollgate_topology::ClientId;
 
+use crate::readings::RecentQuery;
+
 pub enum ArchiveCall {
     /// The number of a store, and what the caller has left in it. [`crate::NodeArchive::sees`] answers.
     CheckProbe(u32, Option<Probe>),
@@ -15,6 +17,8 @@ pub enum ArchiveCall {
     ReadSpool(SpoolQuery),
     /// The name of a shard. [`crate::feed::front_here`] answers.
     SpoolFront(u32),
+    /// [`crate::answer_recent`] answers.
+    ReadRecent(RecentQuery),
 }
 
 /// What one node asks of another that has a replica.

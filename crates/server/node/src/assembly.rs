@@ -178,6 +178,7 @@ impl<'a> Parts<'a> {
             raised: raised.subscribe(),
             lanes: lanes.clone(),
             archive,
+            archiver: archiver.clone(),
             feed: feed.clone(),
             progress: progress.clone(),
             peer_views: peer_views.clone(),

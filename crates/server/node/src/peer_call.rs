@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive::Probe;
-use tollgate_archiver::{ArchiveCall, SpoolQuery};
+use tollgate_archiver::{ArchiveCall, RecentQuery, SpoolQuery};
 use tollgate_directory::NodeProfile;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Membership, NodeId};
@@ -26,6 +26,8 @@ pub enum PeerCall {
     Uptime,
     /// Answered with the Unix time in microseconds. A node from before format 28 answers with nothing.
     Clock,
+    /// A node from before format 28 answers with nothing.
+    ReadRecent(RecentQuery),
 }
 
 impl PeerCall {
@@ -40,6 +42,7 @@ impl From<ArchiveCall> for PeerCall {
             ArchiveCall::CheckProbe(store, probe) => Self::CheckProbe(store, probe),
             ArchiveCall::ReadSpool(query) => Self::ReadSpool(query),
             ArchiveCall::SpoolFront(shard) => Self::SpoolFront(shard),
+            ArchiveCall::ReadRecent(query) => Self::ReadRecent(query),
         }
     }
 }

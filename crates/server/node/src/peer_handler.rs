@@ -6,8 +6,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
-use tollgate_archiver::NodeArchive;
 use tollgate_archiver::feed::{self, Feed};
+use tollgate_archiver::{Archiver, NodeArchive, answer_recent};
 use tollgate_mesh::{Handler, MeshMessage};
 use tollgate_operator::{RaisedAlarms, Uptime, own_report, sound_replicas};
 
@@ -17,6 +17,7 @@ use crate::{catching_up::Progress, join, lanes::Lanes, peer_call::PeerCall};
 pub struct PeerHandler {
     pub lanes: Lanes,
     pub archive: Arc<NodeArchive>,
+    pub archiver: Arc<Archiver>,
     pub feed: Arc<Feed>,
     pub progress: Arc<Progress>,
     pub peer_views: Arc<PeerViews>,
@@ -50,6 +51,7 @@ impl Handler for PeerHandler {
                 }
                 Ok(PeerCall::Uptime) => encode(Uptime::of(self.peer_views.id, self.started)),
                 Ok(PeerCall::Clock) => encode(tollgate_process::wall_clock().0),
+                Ok(PeerCall::ReadRecent(query)) => answer_recent(self.archiver.clone(), query).await,
                 Err(_) => Vec::new(),
             }
         })

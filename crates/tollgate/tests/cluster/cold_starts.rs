@@ -5,15 +5,17 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
+use futures::future::join_all;
 use tollgate_admin::AlarmKind;
 use tollgate_archive::names;
 use tollgate_bench::endpoints_of;
 use tollgate_client::{Client, Error};
+use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
 
 use crate::archive::{copy, spec, tables};
-use crate::backups::{A_WHILE, COPIES_OF_MARKS};
+use crate::backups::{A_WHILE, COPIES_OF_MARKS, swap_disk};
 use crate::commands::{refusal_of, tollgate};
 use crate::old_disks::{ALL, spend_after_a_backup};
 use crate::programs::run;
@@ -23,6 +25,21 @@ impl TestCluster {
     /// Does not wait until they are ready.
     fn power_on(&mut self) {
         self.local.processes().for_each(|it| it.start().unwrap());
+    }
+
+    /// Every node is there to be asked when the first shard is elected.
+    async fn start_nodes_and_then_witnesses(&mut self) {
+        self.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+        for node in 0..self.local.nodes().len() {
+            eventually("a node", async || self.admin(node).metrics().await.ok()).await;
+        }
+        ALL.iter().for_each(|&witness| self.local.witness_mut(witness).start().unwrap());
+    }
+
+    async fn archive_metric(&self, node: usize, name: &str, kind: &str) -> f64 {
+        let metrics = eventually("the metrics", async || self.admin(node).metrics().await.ok()).await;
+        let name = format!("tollgate_archive_{name}_total{{kind=\"{kind}\"}} ");
+        metrics.lines().find_map(|it| it.strip_prefix(&name)).unwrap().parse().unwrap()
     }
 
     async fn assert_waits_for(&self, store: &Path, payment: &SignedPayment) {
@@ -228,7 +245,7 @@ async fn full_stores_are_read_for_a_start_and_for_old_statuses() {
 
 #[tokio::test]
 async fn a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepted_meanwhile() {
-    let mut cluster = TestCluster::start_as(tollgate_local::Spec { replicas: 1, ..spec(&[]) }).await;
+    let mut cluster = TestCluster::start_as(Spec { replicas: 1, ..spec(&[]) }).await;
     let (late, early): (Vec<_>, Vec<_>) =
         cluster.shards().await.into_iter().partition(|it| it.voters == [tollgate_topology::NodeId(3)]);
     let coin = cluster.coin_on(&late[0], &cluster.alice).await;
@@ -247,8 +264,73 @@ async fn a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepte
 
     cluster.local.start().await.unwrap();
     cluster.assert_spendable(&[coin]).await;
-    let metrics = eventually("the metrics", async || cluster.admin(2).metrics().await.ok()).await;
-    let read = metrics.lines().find_map(|it| it.strip_prefix("tollgate_archive_bytes_total{kind=\"read\"} "));
-    let (read, owners) = (read.unwrap().parse::<f64>().unwrap(), f64::from(100 * 200 * 32));
-    assert!(read < owners, "it has read them all");
+    // As the newest node, it reads the first store itself.
+    let read = cluster.archive_metric(2, "bytes", "read").await;
+    assert!(read < f64::from(100 * 200 * 32), "it has read them all");
+}
+
+/// The validators are the newest nodes, and so the readers.
+fn with_readers() -> Spec {
+    Spec { validators: 2, ..spec(&[]) }
+}
+
+#[tokio::test]
+async fn leaders_list_only_their_own_streams_after_a_power_cut() {
+    let mut cluster = TestCluster::start_with_shards(48, with_readers()).await;
+    let (shards, alice) = (cluster.shards().await, &cluster.alice);
+    let coins = join_all(shards.iter().map(|it| cluster.coin_on(it, alice))).await;
+    cluster.wait_until_archived().await;
+    cluster.wait_until_marks_are_copied().await;
+    cluster.local.cut_power();
+    cluster.start_nodes_and_then_witnesses().await;
+    cluster.assert_spendable(&coins).await;
+    let mut listings = 0.0;
+    for node in ALL {
+        listings += cluster.archive_metric(node, "requests", "list").await;
+    }
+    // Each look at a stream takes two listings in each store. Three nodes that looked at all of them would make 12 for each shard.
+    assert!(listings < 12.0 * shards.len() as f64, "{listings} listings");
+}
+
+#[tokio::test]
+async fn a_shard_that_went_back_learns_so_from_its_readers_and_does_not_believe_those_with_old_copies() {
+    let mut cluster = TestCluster::start_as(with_readers()).await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+    let [copy, mirrors_copy] = cluster.copy_stores();
+    let [first, rival] = [1, 0].map(|home| cluster.spend_at(&shards[home], coin));
+    cluster.via(0).submit(&first).await.unwrap();
+    for store in cluster.local.archive_dirs() {
+        eventually("the uploads", async || (cluster.payments_in(&store).await? == 2).then_some(())).await;
+    }
+    cluster.local.cut_power();
+    cluster.put_back_old_marks();
+    cluster.local.processes().for_each(swap_disk);
+
+    for have_copies in [false, true] {
+        cluster.local.cut_power();
+        for reader in [3, 4].into_iter().filter(|_| have_copies) {
+            cluster.local.node_mut(reader).set("archive", copy.display());
+            cluster.local.node_mut(reader).set("archive_mirrors", format!("[{mirrors_copy:?}]"));
+        }
+        cluster.start_nodes_and_then_witnesses().await;
+        cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, &format!("payment {}", first.id())).await;
+        cluster.assert_refuses(0, first.id(), &rival).await;
+    }
+}
+
+#[tokio::test]
+async fn readers_that_are_frozen_or_dead_hold_up_no_shard() {
+    let (mut cluster, coins) = cut_the_power_of(TestCluster::start_as(with_readers()).await).await;
+    cluster.local.node_mut(4).start().unwrap();
+    eventually("the reader", async || cluster.admin(4).metrics().await.ok()).await;
+    cluster.local.node_mut(4).pause();
+    for number in ALL {
+        cluster.local.node_mut(number).start().unwrap();
+        cluster.local.witness_mut(number).start().unwrap();
+    }
+    cluster.clients.truncate(3);
+    cluster.assert_spendable(&coins).await;
 }

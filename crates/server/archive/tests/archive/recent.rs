@@ -51,15 +51,16 @@ async fn a_stream_with_nothing_later_costs_two_listings() {
     assert!(listings <= 1 + 2 * u64::from(shards), "{listings}");
     // These made-up payments have no summary in their segment's head, which takes a second read.
     assert!(reads <= 2 * u64::from(shards), "{reads}");
-    tollgate_known_bug::known_bug("cold-start-lists-every-stream", "listings for each stream", || {
-        assert!(listings < u64::from(shards), "listings for each stream")
-    });
 }
 
 const LATE: [IdRange; 1] = [IdRange { first: HALF, last: u32::MAX }];
 
 /// The lower half of the IDs has a segment for each of the `parents`, whose one payment spends a coin with that prefix.
 async fn spending(store: &Store, parents: &[u32]) -> Archive {
+    spending_in_segments_of(1, store, parents).await
+}
+
+async fn spending_in_segments_of(length: usize, store: &Store, parents: &[u32]) -> Archive {
     let halves = <[_; 2]>::from(IdRange::ALL.split(HALF).unwrap());
     Archive::create(store, ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD }, &halves)
         .await
@@ -67,14 +68,21 @@ async fn spending(store: &Store, parents: &[u32]) -> Archive {
     let archive = Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap();
     let (mut end, owner, amount) =
         (archive.roots()[0], SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+    let mut records = Vec::new();
     for (&parent, serial) in parents.iter().zip(1..) {
         let input = Input::new(CoinId { payment: id(parent, serial, EXPIRY), index: 0 }, owner, amount);
         let payment =
             Draft::repeatable_transfer(vec![input], vec![Output::new(owner, amount)]).seal().unwrap();
         let signed = payment.submission().clone();
-        let record =
-            Record::Payment(Accepted { id: id(0, serial, EXPIRY), serial, timestamp: serial, signed });
-        end = upload(&archive, end, &[record], 0).await;
+        records.push(Record::Payment(Accepted {
+            id: id(0, serial, EXPIRY),
+            serial,
+            timestamp: serial,
+            signed,
+        }));
+    }
+    for segment in records.chunks(length) {
+        end = upload(&archive, end, segment, 0).await;
     }
     archive
 }
@@ -97,6 +105,25 @@ async fn a_late_shard_finds_the_few_segments_that_spend_its_coins_with_few_calls
     tollgate_known_bug::known_bug("late-shard-reads-its-absence", "a call for each segment", || {
         assert!(reads < 100, "a call for each segment")
     });
+}
+
+#[tokio::test]
+async fn a_segment_that_began_before_the_time_is_read_only_near_its_end_and_no_payment_is_missed() {
+    let store = crate::memory::in_memory();
+    let archive = spending_in_segments_of(20_000, &store, &[HALF; 40_000]).await;
+    let read_after = async |time| {
+        let before = store.traffic().read_bytes;
+        let mut serials = serials_for_late_shard(&archive, time).await.unwrap();
+        serials.sort_unstable();
+        assert!(serials.into_iter().eq(time + 1..=40_000), "after {time}");
+        store.traffic().read_bytes - before
+    };
+    for time in (0..40_000).step_by(1999).chain([19_999, 20_000, 20_001]).chain((39_000..=40_000).step_by(4))
+    {
+        read_after(time).await;
+    }
+    let (end, whole) = (read_after(39_900).await, read_after(20_000).await);
+    assert!(end < whole / 8, "{end} of {whole}");
 }
 
 #[tokio::test]
