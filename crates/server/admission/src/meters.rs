@@ -42,8 +42,8 @@ pub struct Meters {
     pub is_in_haste: AtomicBool,
     /// To how many streams it last wrote responses at once.
     pub streams_answered: AtomicU32,
-    /// Whether it leads a team, whose other members can take its clients.
-    pub has_followers: AtomicBool,
+    /// Since when it has led a team, whose other members can take its clients.
+    pub leads_team_since: Mutex<Option<Instant>>,
     /// Whether it is far behind its team's leader, and needs its processors for that.
     pub is_catching_up: AtomicBool,
 }

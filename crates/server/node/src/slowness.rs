@@ -65,12 +65,13 @@ pub fn measure(
         lanes
             .set_slowness(OwnSlowness { of_busy_leaders: is_loaded.then(|| mesh.slowness_of_hubs()), ..own });
     };
-    let (mut usual, mut watch, mut stolen) = (None, None, StolenTime::default());
+    let (mut usual, mut watch, mut leads_since, mut stolen) = (None, None, None, StolenTime::default());
     loop {
         watch = has_team_leaders(&view.current())
             .then(|| watch.take().unwrap_or_else(|| OnsetWatch::new(storage)));
         let sleeper = mean_lateness(|late| {
-            meters.has_followers.store(mesh.has_followers(), Relaxed);
+            leads_since = mesh.has_followers().then(|| leads_since.unwrap_or_else(Instant::now));
+            *meters.leads_team_since.lock() = leads_since;
             meters.starved_hub_us.store(mesh.delay_of_starved_hub().0, Relaxed);
             meters.stolen_percent.store((100.0 * stolen.share(Instant::now())) as u32, Relaxed);
             if let Some((watch, usual)) = watch.as_mut().zip(usual)

@@ -8,15 +8,17 @@ use tollgate_api::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US, Leaders, Ra
 use tollgate_directory::View;
 use tollgate_topology::{NodeId, Route, Slowness, Team, Teams};
 
-use crate::{lanes::CROWDED, upkeep::mesh_members};
+use crate::{lanes::CROWDED, lanes::NEARLY_FULL, upkeep::mesh_members};
 
 /// Validating is the only work that can leave a crowded lane at once, so clients are told of this many waits for it.
 const LANE_WAITS: u32 = 4;
 /// A whole team waits for its leader's lane. Once that is crowded, its wait counts twice, and this is added. So the leader gets
 /// clients only while its followers have a queue, and loses them long before it is full. Until then it is their shortest way.
 const OF_A_CROWDED_LEADER_US: u32 = 3_000;
-/// A follower that has just been elected still has its clients, and its team cannot wait for them to leave by steps.
-const LONGEST_QUEUE_OF_A_LEADER: Duration = Duration::from_millis(3);
+/// A follower that has just been elected still has its clients, and its team cannot wait for them to leave by steps. Later, a queue
+/// is only priced, since a leader with one may still have more room than its followers.
+const LONGEST_QUEUE_OF_A_NEW_LEADER: Duration = Duration::from_millis(3);
+const NEW_LEADER_FOR: Duration = Duration::from_secs(3);
 /// Any node can take a payment, but only this one can serve its replicas. So it adds this if its host withholds half of the time that
 /// it wants, and more or less by the square of withheld to granted. Unlike a refusal, that cannot overload the others when many are starved.
 const AT_HALF_STOLEN_US: u32 = 8_000;
@@ -57,14 +59,18 @@ pub fn leaders(view: &View) -> Leaders {
 }
 
 pub fn slowness_us(meters: &Meters, now: Instant) -> u32 {
-    let (is_team_leader, queue) = (meters.has_followers.load(Relaxed), meters.recent_queue.lock().at(now));
+    let (leads_since, queue) = (*meters.leads_team_since.lock(), meters.recent_queue.lock().at(now));
+    let wait_us = meters.lane_wait_us.load(Relaxed);
+    let is_full_leader = leads_since.is_some_and(|since| {
+        Slowness(wait_us) >= NEARLY_FULL.into()
+            || (now < since + NEW_LEADER_FOR && queue > LONGEST_QUEUE_OF_A_NEW_LEADER)
+    });
     if meters.is_catching_up.load(Relaxed) {
         return CATCHING_UP_SLOWNESS_US;
-    } else if meters.is_starved.load(Relaxed) || (is_team_leader && queue > LONGEST_QUEUE_OF_A_LEADER) {
+    } else if meters.is_starved.load(Relaxed) || is_full_leader {
         return LAST_RESORT_SLOWNESS_US;
     }
-    let wait_us = meters.lane_wait_us.load(Relaxed);
-    let of_lane_us = match is_team_leader && Slowness(wait_us) >= CROWDED.into() {
+    let of_lane_us = match leads_since.is_some() && Slowness(wait_us) >= CROWDED.into() {
         true => OF_A_CROWDED_LEADER_US + 2 * LANE_WAITS * wait_us,
         false => LANE_WAITS * wait_us,
     };
@@ -91,14 +97,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_teams_leader_states_more_only_once_it_is_crowded() {
-        let stated_us = |has_followers: bool| {
-            [0, 60, 1000].map(|wait_us: u32| {
-                let (has_followers, lane_wait_us) = (has_followers.into(), wait_us.into());
-                slowness_us(&Meters { has_followers, lane_wait_us, ..Meters::default() }, Instant::now())
+    fn a_teams_leader_states_more_once_it_is_crowded_and_is_a_last_resort_once_it_is_nearly_full() {
+        let stated_us = |leads_since: Option<Instant>| {
+            [0, 60, 1000, 9000].map(|wait_us: u32| {
+                let (leads_team_since, lane_wait_us) = (leads_since.into(), wait_us.into());
+                slowness_us(&Meters { leads_team_since, lane_wait_us, ..Meters::default() }, Instant::now())
             })
         };
-        assert_eq!([false, true].map(stated_us), [[0, 240, 4000], [0, 240, 11_000]]);
+        assert_eq!(stated_us(None), [0, 240, 4000, 36_000]);
+        assert_eq!(stated_us(Some(Instant::now())), [0, 240, 11_000, 500_000]);
     }
 
     #[test]
@@ -122,7 +129,9 @@ mod tests {
         assert_eq!(pause(&meters, at(100)).as_millis(), 2);
         meters.streams_answered.store(30, Relaxed);
         assert_eq!([100, 350, 600].map(|ms| pause(&meters, at(ms)).as_millis()), [20, 6, 0]);
-        meters.has_followers.store(true, Relaxed);
+        *meters.leads_team_since.lock() = Some(began);
         assert_eq!([200, 600].map(|ms| slowness_us(&meters, at(ms)) / 1000), [500, 0]);
+        meters.recent_queue.lock().note(at(3000), Duration::from_millis(40));
+        assert_eq!(slowness_us(&meters, at(3000)) / 1000, 10, "a leader that is no longer new");
     }
 }

@@ -44,7 +44,7 @@ struct Range {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Team {
     pub place: GridPlace,
-    /// The endpoints that should take its requests: its followers, or its leader if the client knows none of those.
+    /// Its members among the endpoints, in an order that no election changes.
     pub doors: Vec<usize>,
 }
 
@@ -76,11 +76,7 @@ impl Layout {
             let place = GridPlace { row: index / columns, column: index % columns };
             // A URL that several nodes give counts for the first.
             let is_new = |url: &&String| !url.is_empty() && !places.contains_key(url.as_str());
-            let followers = members[1..].iter().filter(is_new).filter_map(position);
-            let mut doors = Vec::from_iter(followers);
-            if doors.is_empty() {
-                doors.extend(members.first().filter(is_new).and_then(position));
-            }
+            let mut doors = Vec::from_iter(members.iter().filter(is_new).filter_map(position));
             doors.sort_unstable();
             doors.dedup();
             for url in members.iter().filter(|url| !url.is_empty()) {

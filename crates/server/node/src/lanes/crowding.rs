@@ -11,6 +11,8 @@ const MEMORY: Duration = Duration::from_millis(500);
 const WAIT_AT_HALF: Duration = Duration::from_millis(1);
 /// Lanes are *crowded* from this wait on, which is that of a thread in turns for a third of the time.
 pub const CROWDED: Duration = Duration::from_micros(250);
+/// They are *nearly full* from this one, which is that of three quarters.
+pub const NEARLY_FULL: Duration = Duration::from_millis(9);
 /// Any fuller thread counts as this full, so the nodes of an overloaded cluster all state the same.
 const FULL: f64 = 0.85;
 

@@ -2,8 +2,8 @@
 //!
 //! A client has an order of preference, and uses the first few endpoints in it that are not resting. An endpoint rests
 //! after it has failed or been slow, and the next in the order stands in for it. Every rest ends, so clients that
-//! began evenly spread over the nodes return to that spread. Where a client routes, a follower's first stand-in is its *mate*, the
-//! other follower of its team.
+//! began evenly spread over the nodes return to that spread. Where a client routes, a node's first stand-ins are its *mates*, the
+//! other members of its team.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use crate::Endpoint;
 
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const REST_WHEN_SLOW: Duration = Duration::from_secs(30);
-/// A follower that is clearly slower than most leaves its requests to its mate for this long.
+/// A node that is clearly slower than most leaves its requests to a mate for this long.
 const REST_BESIDE_MATE: Duration = Duration::from_secs(10);
 /// A client takes this long on average to make that move. If all moved at once, they would overload the mate before it could say so.
 const MOVE_AFTER_S: f64 = 1.5;
@@ -210,6 +210,12 @@ impl Balancer {
         }
     }
 
+    /// Whether the node itself has asked for that. One that has only refused may have room again at once.
+    pub fn is_last_resort(&self, now: Instant, endpoint: usize) -> bool {
+        let Record { slowness_s, stated_at, .. } = self.records[endpoint];
+        1e6 * slowness_s >= LAST_RESORT_SLOWNESS_US.into() && stated_at.is_some_and(|it| now < it + SHUN_FOR)
+    }
+
     /// The latency to expect, in seconds.
     pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
         let latency = &self.records[endpoint].latency;
@@ -276,8 +282,8 @@ impl Balancer {
         }
     }
 
-    /// Lets the followers `in_use` rest that say they are clearly slower than most, unless their mates are no better.
-    pub fn relieve_slow_followers(&mut self, now: Instant, in_use: &[usize]) {
+    /// Lets the nodes `in_use` rest that say they are a last resort or clearly slower than most, unless their mates are no better.
+    pub fn relieve_by_mates(&mut self, now: Instant, in_use: &[usize]) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.relieved_at, now));
         let mut stated = Vec::from_iter(in_use.iter().map(|&it| self.records[it].slowness_s));
         stated.sort_unstable_by(f64::total_cmp);
@@ -292,7 +298,8 @@ impl Balancer {
             };
             let is_time = self.is_shunned(now, endpoint)
                 || rand::random::<f64>() * MOVE_AFTER_S < elapsed.as_secs_f64();
-            if is_time && is_slower_than(stated[stated.len() / 2]) {
+            // With a zone down, most links may be to full leaders.
+            if self.is_last_resort(now, endpoint) || (is_time && is_slower_than(stated[stated.len() / 2])) {
                 self.records[mate].rests_until = None;
                 let record = &mut self.records[endpoint];
                 // It is judged afresh when it is back.
@@ -489,8 +496,17 @@ mod tests {
             for &it in &in_use {
                 balancer.hear(now, it, 1, 30 * MS, if it == slow { slowness_ms * MS } else { 3 * MS });
             }
-            balancer.relieve_slow_followers(now, &in_use);
+            balancer.relieve_by_mates(now, &in_use);
             assert_eq!(balancer.wanted(now, |_| true), wanted);
         }
+    }
+
+    #[test]
+    fn full_leaders_are_left_at_once_even_if_most_links_lead_to_them() {
+        let now = Instant::now();
+        let mut balancer = of_teams(now);
+        (0..3).for_each(|it| balancer.note_slowness(now, it, 500 * MS, false));
+        balancer.relieve_by_mates(now, &[0, 1, 2, 3]);
+        assert_eq!(balancer.wanted(now, |_| true), [4, 5, 6, 3]);
     }
 }

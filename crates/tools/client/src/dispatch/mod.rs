@@ -71,7 +71,7 @@ pub enum Policy {
     /// endpoints once, the preferred ones first.
     ///
     /// With a `seat`, the client routes while it is busy, and then chooses its links by the grid of teams. The seat is
-    /// from 0 to 1, and clients whose seats are evenly spread give all followers equally many links.
+    /// from 0 to 1, and clients whose seats are evenly spread give all nodes equally many links.
     Balanced { order: Vec<usize>, links: usize, seat: Option<f64> },
     /// For testing a cluster, and never for an application. Each batch goes to the next endpoint that is up, however
     /// slow it is. There is no window, and all that was refused comes back as soon as its delay has passed.

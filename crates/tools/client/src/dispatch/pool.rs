@@ -150,7 +150,7 @@ impl Pool {
         match self.fan_out() {
             1 if self.is_light() => {}
             1 => self.balancer.review(now, &Vec::from_iter(self.up())),
-            _ => self.balancer.relieve_slow_followers(now, &Vec::from_iter(self.up())),
+            _ => self.balancer.relieve_by_mates(now, &Vec::from_iter(self.up())),
         }
         let (has_link, links) = (self.has_responsive_link(), self.balancer.links());
         let (mut opening, failed_before) = (0, self.failures.saturating_sub(1));
@@ -272,10 +272,13 @@ impl Pool {
         asked.get(asked.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    /// `None` unless the client routes.
+    /// `None` unless the client routes. It waits for room elsewhere rather than use a last resort, since in an overload no link has
+    /// room, and what a full leader then validates is lost to its shards.
     pub fn division(&self, now: Instant, kind: Kind) -> Option<Division> {
         let layout = self.router.as_ref()?.layout()?.clone();
-        let takers = self.up().filter(|&it| self.has_room(now, kind, it));
+        let is_willing = |it: usize| !self.balancer.is_last_resort(now, it);
+        let must_resort = !self.up().any(|it| is_willing(it) && !self.peers[it].is_unresponsive);
+        let takers = self.up().filter(|&it| self.has_room(now, kind, it) && (must_resort || is_willing(it)));
         Some(Division::new(layout, takers.map(|it| self.candidate(now, it)).collect()))
     }
 

@@ -1,5 +1,5 @@
-//! Routing: a busy client sends each request to a follower in its home's team, or in a team that reaches that one without a
-//! relay. It leaves the teams' leaders to their own work. Where every node leads, each is a team by itself, and takes requests.
+//! Routing: a busy client sends each request to a member of its home's team, or of a team that reaches that one without a
+//! relay. What a team's leader states keeps its share small. Where every node leads, each is a team by itself.
 //!
 //! That divides each batch among all the client's links. A packet costs a small node more than a hop saves it, so a
 //! client routes only while every link still gets several requests at a time. See journal/decisions/routing.md.
@@ -24,8 +24,10 @@ const LIGHT_CALLS_PER_S: f64 = 9000.0;
 const MEASURE_OVER: Duration = Duration::from_millis(250);
 /// The measured rate falls only with this time constant, so that a stall does not change a client's links.
 const FORGET_OVER_S: f64 = 4.0;
-/// A client has a link to every [door](Team::doors) if there are no more than this. So few teams use no relays, so their columns mean nothing.
+/// So few teams use no relays, so their columns mean nothing.
 const FEW: usize = 9;
+/// A client has a link to every [door](Team::doors) of those, if there are no more than this.
+const FEW_DOORS: usize = 12;
 /// A client has a link to each team with followers, if there are no more than this.
 const MOST_TEAMS: usize = 100;
 /// What an endpoint's cost is multiplied by, for each number of hops between its team and the home's.
@@ -121,7 +123,7 @@ impl Router {
             return None;
         }
         let choices = [
-            (teams <= FEW && doors <= FEW).then_some((doors, 1.0)),
+            (teams <= FEW && doors <= FEW_DOORS).then_some((doors, 1.0)),
             (teams <= MOST_TEAMS && teams < layout.nodes).then_some((teams, TEAM_LINK_SHARE)),
             (teams > FEW).then_some((layout.columns, 1.0)),
         ];
@@ -289,10 +291,11 @@ mod tests {
     }
 
     #[test]
-    fn busy_clients_spare_the_leaders_and_spread_over_the_followers_of_the_homes_team_or_column() {
+    fn busy_clients_spread_over_the_members_of_the_homes_team_or_column() {
         for (count, calls_per_s, links, hops) in [
-            (1, 1e5, 2, 0),
-            (3, 1e5, 6, 0),
+            (1, 1e5, 3, 0),
+            (3, 1e5, 9, 0),
+            (4, 1e5, 12, 0),
             (3, 5e3, 3, 0),
             (18, 1e5, 18, 0),
             (20, 1e4, 5, 1),
@@ -312,29 +315,25 @@ mod tests {
                     assert!(layout.places[chosen].unwrap().hops_to(layout.teams[home].place) <= hops);
                 }
             }
-            let fair = 16.0 * links as f64 / f64::from(2 * count);
+            let fair = 16.0 * links as f64 / f64::from(3 * count);
             for (node, &clients) in clients.iter().enumerate() {
-                let due = if node % 3 == node / 3 % 3 { 0.0 } else { fair };
-                assert!((f64::from(clients) - due).abs() < 1.0, "node {node} of {count} teams has {clients}");
+                assert!(
+                    (f64::from(clients) - fair).abs() < 1.0,
+                    "node {node} of {count} teams has {clients}"
+                );
             }
         }
     }
 
     #[test]
-    fn a_handover_moves_only_the_link_to_that_team() {
+    fn a_handover_moves_no_link() {
         for seat in [0.0, 0.3, 0.6] {
             let mut router = router(54, seat, 1e5);
             let mut links = |leader| {
                 let (endpoints, layout) = teams(18, 3, |team| if team == 0 { leader } else { 0 });
-                router
-                    .adopt(Some(layout), &endpoints)
-                    .map(|(order, links)| BTreeSet::from_iter(order[..links].to_vec()))
+                router.adopt(Some(layout), &endpoints)
             };
-            let before = links(0).unwrap();
-            assert_eq!(links(0), None);
-            let new_leader = *before.first().unwrap();
-            let after = links(new_leader as u32).unwrap();
-            assert!(before.difference(&after).eq([&new_leader]) && after.first() < Some(&3), "{after:?}");
+            assert_eq!([0, 0, 1, 2].map(|leader| links(leader).is_some()), [true, false, false, false]);
         }
     }
 

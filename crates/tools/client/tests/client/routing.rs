@@ -1,7 +1,7 @@
 //! A busy client sends each request to its home's team, and depends on no node.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::{ops::RangeInclusive, time::Instant};
 
 use tollgate_api::{CATCHING_UP_SLOWNESS_US, LAST_RESORT_SLOWNESS_US, Leaders, RangeLeader};
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose, USUAL_LINKS};
@@ -68,40 +68,54 @@ async fn a_busy_client_finds_the_leaders_and_does_without_one_that_refuses() {
     assert!(burst(&mut dispatcher, &[0, 1, 2, 3]).await <= 0.75);
 }
 
-#[tokio::test]
-async fn a_busy_client_keeps_to_the_followers_through_a_handover() {
-    let (cluster, mut endpoints) = (StubCluster::default(), Vec::new());
-    while endpoints.len() < NODES {
-        endpoints.push(cluster.healthy().await);
-    }
-    let policy = Policy::balanced(&endpoints, USUAL_LINKS);
-    let (mut dispatcher, began) = (Dispatcher::new(endpoints.clone(), policy, 10 * PATIENCE), Instant::now());
-    for (first_team, doors) in [([0, 1], &[1, 3]), ([1, 0], &[0, 3])] {
-        cluster.0.lock().leaders = leaders(&endpoints, &[&first_team, &[2, 3]]);
-        while burst(&mut dispatcher, doors).await < 0.9 {
-            assert!(began.elapsed() < Duration::from_secs(60));
-        }
-    }
-}
-
-/// As when a zone returns and another dies. The leaders are then so busy that they ask to be a last resort.
-#[tokio::test]
-async fn a_busy_client_goes_to_the_leaders_while_their_followers_catch_up() {
+/// Two teams of two, whose leaders are the even endpoints. The followers act by the script.
+async fn two_teams(script: fn(usize) -> StubAction) -> (Vec<Arc<StubNode>>, Dispatcher<LedBy>) {
     let (cluster, mut endpoints, mut nodes) = (StubCluster::default(), Vec::new(), Vec::new());
-    while endpoints.len() < NODES {
-        let (endpoint, node) = cluster.node(|_| StubAction::Answer).await;
+    for script in [|_| StubAction::Answer, script].repeat(2) {
+        let (endpoint, node) = cluster.node(script).await;
         endpoints.push(endpoint);
         nodes.push(node);
     }
     cluster.0.lock().leaders = leaders(&endpoints, &[&[0, 1], &[2, 3]]);
     let policy = Policy::balanced(&endpoints, USUAL_LINKS);
-    let (mut dispatcher, began) = (Dispatcher::new(endpoints, policy, 10 * PATIENCE), Instant::now());
-    let behind = [LAST_RESORT_SLOWNESS_US, CATCHING_UP_SLOWNESS_US];
-    for (stated_us, doors) in [([0, 0], &[1, 3]), (behind, &[0, 2]), ([0, 0], &[1, 3])] {
-        (0..NODES).for_each(|it| *nodes[it].slowness_us.lock() = stated_us[it % 2]);
-        while burst(&mut dispatcher, doors).await < 0.9 {
-            assert!(began.elapsed() < Duration::from_secs(60));
-        }
+    (nodes, Dispatcher::new(endpoints, policy, 10 * PATIENCE))
+}
+
+/// Sends bursts until this share of one is answered at `doors`, while the leaders and the followers state so much.
+async fn until_shared(
+    (nodes, dispatcher): &mut (Vec<Arc<StubNode>>, Dispatcher<LedBy>),
+    stated_us: [u32; 2],
+    doors: &'static [usize],
+    share: RangeInclusive<f64>,
+) {
+    let began = Instant::now();
+    (0..NODES).for_each(|it| *nodes[it].slowness_us.lock() = stated_us[it % 2]);
+    while !share.contains(&burst(dispatcher, doors).await) {
+        assert!(began.elapsed() < Duration::from_secs(60), "{stated_us:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_busy_client_gives_the_leaders_a_share_while_they_have_room() {
+    let mut teams = two_teams(|_| StubAction::Answer).await;
+    until_shared(&mut teams, [LAST_RESORT_SLOWNESS_US, 0], &[1, 3], 0.9..=1.0).await;
+    until_shared(&mut teams, [0, 0], &[0, 2], 0.35..=0.65).await;
+}
+
+#[tokio::test]
+async fn a_busy_client_waits_for_full_followers_rather_than_use_full_leaders() {
+    let mut teams =
+        two_teams(|nth| if nth % 200 == 0 { StubAction::Full(1) } else { StubAction::Answer }).await;
+    until_shared(&mut teams, [0, 0], &[0, 2], 0.6..=1.0).await;
+    until_shared(&mut teams, [LAST_RESORT_SLOWNESS_US, 0], &[0, 2], 0.0..=0.0).await;
+}
+
+/// As when a zone returns and another dies. The leaders are then so busy that they ask to be a last resort.
+#[tokio::test]
+async fn a_busy_client_goes_to_the_leaders_while_their_followers_catch_up() {
+    let mut teams = two_teams(|_| StubAction::Answer).await;
+    for (of_followers_us, doors) in [(0, &[1, 3]), (CATCHING_UP_SLOWNESS_US, &[0, 2]), (0, &[1, 3])] {
+        until_shared(&mut teams, [LAST_RESORT_SLOWNESS_US, of_followers_us], doors, 0.9..=1.0).await;
     }
 }
 
