@@ -2,6 +2,7 @@
 //!
 //! A small machine's packets and wake-ups cost it more than its payments do, so a smaller share hardly relieves it. A *starved* node
 //! therefore asks for no share at all. A hub compares itself mostly with other hubs, and a follower with its team.
+//! A team's leader is also starved if its lane cannot keep up while the other leaders' can, whatever the cause.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ const COUNTS_FOR: Duration = Duration::from_secs(2);
 /// Among so few teams no node counts as starved, since its share would weigh heavily on the others.
 pub const FEW_TEAMS: usize = 8;
 const NOISE: Duration = Duration::from_millis(1);
+/// A lane with less of a wait than this has room, however idle the others are.
+const LANE_NOISE: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Condition {
@@ -42,6 +45,14 @@ pub fn is_starved(
     let (far_quicker, others): (Vec<_>, Vec<_>) =
         recent.partition(|(it, _)| Duration::from(lateness) > 2 * Duration::from(it.lateness) + NOISE);
     far_quicker.len() > others.len() && far_quicker.len() >= fewest
+}
+
+/// Whether this wait for a lane is over twice that of most other `hubs`. So none is in a cluster that is full throughout.
+pub fn is_fuller_than_most(now: Now, wait: Slowness, hubs: impl Iterator<Item = (Condition, Now)>) -> bool {
+    let recent = hubs.filter(|&(_, heard)| now < heard + COUNTS_FOR);
+    let (with_room, others): (Vec<_>, Vec<_>) =
+        recent.partition(|(it, _)| Duration::from(wait) > 2 * Duration::from(it.lane_wait) + LANE_NOISE);
+    with_room.len() > others.len()
 }
 
 /// The delay of a peer that has lately said that it is starved, or zero.

@@ -192,10 +192,11 @@ impl Mesh {
         self.hub.condition.lock().slowness = slowness;
     }
 
-    /// Sets how long this node waits for a processor. Returns whether that makes it starved, which only a node that uses relays among many can be.
+    /// Sets how long this node waits for a processor. Returns whether it is starved. That wait makes it so only if it uses relays among
+    /// many, and a full lane only if it leads a team.
     pub fn set_lateness(&self, lateness: Slowness) -> bool {
         let table = self.hub.peer_table();
-        let is_starved = (table.teams.rows() > 1 || table.teams.teams().len() > condition::FEW_TEAMS)
+        let is_late = (table.teams.rows() > 1 || table.teams.teams().len() > condition::FEW_TEAMS)
             && self.hub.uses_relays(&table)
             && condition::is_starved(
                 self.hub.now(),
@@ -204,6 +205,10 @@ impl Mesh {
                 if table.teams.has_followers() { 2 } else { 1 },
                 table.peers.values().map(|it| it.last_heard()),
             );
+        let hubs = table.teams.teams().iter().filter_map(|it| table.peers.get(&it.leader));
+        let (hubs, wait) = (hubs.map(|it| it.last_heard()), self.hub.condition.lock().lane_wait);
+        let is_starved =
+            is_late || (self.has_followers() && condition::is_fuller_than_most(self.hub.now(), wait, hubs));
         let mut condition = self.hub.condition.lock();
         (condition.lateness, condition.is_starved) = (lateness, is_starved);
         is_starved

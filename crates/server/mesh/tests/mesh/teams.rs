@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tollgate_mesh::MeshRouting;
-use tollgate_topology::{NodeId, Team, Teams};
+use tollgate_topology::{NodeId, Slowness, Team, Teams};
 
 use crate::cluster::{MeshTestNode, REQUEST, cluster, until};
 
@@ -61,6 +61,26 @@ async fn a_follower_returns_to_a_leader_that_has_its_links_again() {
     [leader, far].iter().for_each(|it| it.proxy.heal());
     follower.cut_from(far);
     follower.reach(far, REQUEST).await;
+}
+
+/// No node waits long for a processor, so only the lanes tell the teams apart.
+#[tokio::test]
+async fn a_team_is_spared_while_its_leaders_lane_is_full_unless_most_are() {
+    let nodes = four_teams().await;
+    let (leader, follower) = (&nodes[0], &nodes[1]);
+    for (own_us, others_us, added_us) in
+        [(30_000, 2000, 30_000), (30_000, 20_000, 0), (9000, 0, 9000), (3000, 0, 0)]
+    {
+        leader.mesh.set_lane_wait(Slowness(own_us));
+        [3, 6, 9].into_iter().for_each(|hub| nodes[hub].mesh.set_lane_wait(Slowness(others_us)));
+        until("the follower states its leader's wait only if that stands out", || {
+            [3, 6].into_iter().for_each(|hub| nodes[hub].send(leader, REQUEST, b"request"));
+            leader.mesh.set_lateness(Slowness(500));
+            leader.send(follower, REQUEST, b"request");
+            follower.mesh.delay_of_starved_hub() == Slowness(added_us)
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
