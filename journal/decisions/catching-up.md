@@ -44,7 +44,7 @@ We modelled it here, and built it later as [annexes](annexes.md). Urgent appends
 - **The pace** (`io/catch_up.rs`) is for a whole lane: 96 MB a second less eight times what its logs grow by, and at least 2.5 times that growth. These factors are estimates from profiles, and were not tuned.
   It covers entries from disk, and those in memory that are over 128 behind. It holds while a majority is within 64 entries and has answered in the last 250 ms.
 - **Urgent appends.** Otherwise the leader marks each append that ends over 64 entries before its commit index. The follower then applies nothing until the first that is not marked, or for 200 ms.
-  After that each turn applies 64 KiB and twice what has just come, until the backlog is gone. A candidate or a leader applies all.
+  After that each turn applies 64 KiB and twice what has just come, until the backlog is gone. A candidate applies 6 MiB in a poll, and a leader all.
 - A lane's unapplied entries stay in memory, up to the bound on a restart's replay (256 MiB on two cores). Beyond that it applies as it goes.
 - **The log** is kept through a second checkpoint if that comes within `keep_log_for` of the first, unless the disk is below its reserve. So during an outage a shard's log can be three times its usual size.
 - While a member is behind, new log pages stay in the page cache.

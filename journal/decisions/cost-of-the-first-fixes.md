@@ -18,4 +18,9 @@ The README's benchmark, with six nodes, 20 million coins and 150,000 payments a 
 | 3 | 1.2.0 | 150,018 | 28 | 105 | 100 | 51 |
 | 3 | 5653a29c | 146,608 | 38 | **2,408** | 102 | 224 |
 
-The last run waited longest for its host, but that does not show that the wait was the cause. Its logs were not kept. [A replica whose disk is slow now drops entries](../open-bugs/needed-replica-waits-for-its-pages.md), which is the first thing to rule out.
+The last run waited longest for its host, but that does not show that the wait was the cause. Its logs were not kept.
+
+We first suspected that [followers with slow disks had dropped entries](../fixed-bugs/needed-replica-waits-for-its-pages.md). That is unlikely to be the cause:
+
+- Two followers can both do so, and their shard then commits nothing. But in the simulator it commits within 200 ms of either having room (`two_followers_that_have_dropped_entries_are_sent_them_as_soon_as_one_has_room`).
+- It takes 64 MiB of waiting pages. These nodes had two lanes, whose checkpoints can queue 48. The rest must come from spools that spill, and by our estimate the archive must stall for 6 to 8 s before that. Such a node also logs a warning, so keep the logs next time.

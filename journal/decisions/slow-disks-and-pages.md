@@ -3,7 +3,7 @@
 Subject: Disks and memory
 
 - **Decision:** A node with over 64 MiB of pages waiting drops new entries and hands over its shards. A shard answers `overloaded` only while every majority has a node with over 32 MiB.
-- **Status:** It stands, though [a shard that comes to need such a node waits for it](../open-bugs/needed-replica-waits-for-its-pages.md).
+- **Status:** It stands, except that [a follower which its shard needs stores entries, and applies them later](../fixed-bugs/needed-replica-waits-for-its-pages.md).
 - **Key figure:** With one slow disk of three, no payment was told `ledger_full`, and the slowest took 1.2 s at any node. On 1.2.0 they took 5.2 s.
 - **What lost:** Letting the slow node's lane wait for its disk.
 
@@ -32,7 +32,7 @@ With that, the refusal could go altogether, and `DiskSlow` with it. We kept it, 
 ## In detail
 
 - A node calls its disk slow if over 32 MiB of pages wait and a spool is spilling. What a start has queued does not count until the queue has once been short, or two zones that restart in quick succession would be a slow majority.
-- A dead voter counts as keeping up. If its partner is slow, that one paces the shard by dropping entries.
+- A dead voter counts as keeping up. If its partner is slow, that one stores entries until its memory for unapplied ones is used, and then paces the shard by dropping them.
 - A slow shard refuses only the first write of a payment, so those that have begun can end.
 - Before format 28 a leader knows only of its own disk, so only dropped entries pace a replicated shard.
 - A slow disk no longer counts as full for snapshots, annexes and the kept log.

@@ -37,6 +37,8 @@ pub(crate) struct HostParts {
     pub room: DiskRoom,
     pub pace: CheckpointPace,
     pub catch_up: CatchUpPace,
+    /// Whether the replicas' unapplied entries take all the memory that they may.
+    pub has_long_backlogs: bool,
     /// The nodes that an operator has declared lost, and that have been silent since.
     pub lost_nodes: BTreeSet<NodeId>,
 }

@@ -249,7 +249,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let leader = self.raft.leader().filter(|_| last.0.term == self.raft.term());
         let first = annex.first().max(log.commit_index() + 1);
         let joins = log.hash_at(first - 1).is_some_and(|own| annex.hash_at(first - 1) == Some(own));
-        let is_ready = joins && persisted == log.last().index && (leader.is_some() || self.may_borrow());
+        let has_memory = !(io.has_long_backlogs && self.is_choked());
+        let is_ready =
+            joins && has_memory && persisted == log.last().index && (leader.is_some() || self.may_borrow());
         let lacked = (first..=last.0.index).find(|&it| !is_ready || log.hash_at(it) != annex.hash_at(it));
         if let Some(next) = lacked.filter(|_| is_ready) {
             let entries = &annex.read(self.raft.store().disk(), next, self.tuning.piece_bytes);

@@ -2,11 +2,12 @@
 //!
 //! Usually they are applied in the same poll. But applying takes most of the time of catching up, and a commit needs only a
 //! follower's disk. So one that its leader cannot commit without stores all that it has missed first, and then applies that in
-//! steps so short that its acknowledgements stay quick.
+//! steps so short that its acknowledgements stay quick. Nothing is applied while the disk is choked with pages.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use raft::StateRole;
 use tollgate_probe::reached;
 use tollgate_topology::Now;
 
@@ -16,8 +17,8 @@ use crate::disk::Entry;
 const URGENT_FOR: Duration = Duration::from_millis(200);
 /// What a poll applies of a backlog, beyond twice the new bytes that have just come.
 const STEP_BYTES: usize = 64 << 10;
-/// More than Raft hands over in one poll.
-const STEP_BYTES_WHEN_SHORT: usize = 6 << 20;
+/// More than Raft hands over in one poll, and far less than the room for pages that a disk has left when it is choked.
+const LONGEST_STEP_BYTES: usize = 6 << 20;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -53,14 +54,15 @@ impl Backlog {
         (!self.entries.is_empty()).then(|| self.put_off_until.unwrap_or(Now::ZERO))
     }
 
-    /// The entries to apply now. Those are all, unless they `may_wait`. If memory `is_short`, the backlog no longer grows.
-    pub fn take(&mut self, now: Now, may_wait: bool, is_short: bool) -> Vec<Entry> {
+    /// The entries to apply now. Only a follower puts them off. If memory `is_short`, the backlog no longer grows.
+    pub fn take(&mut self, now: Now, role: StateRole, is_short: bool) -> Vec<Entry> {
         let appended = std::mem::take(&mut self.appended);
-        let mut allowed = match self.put_off_until.filter(|_| may_wait) {
-            None => usize::MAX,
-            Some(_) if is_short => STEP_BYTES_WHEN_SHORT,
+        let mut allowed = match self.put_off_until.filter(|_| role == StateRole::Follower) {
+            None if role == StateRole::Leader => usize::MAX,
+            None => LONGEST_STEP_BYTES,
+            Some(_) if is_short => LONGEST_STEP_BYTES,
             Some(until) if now < until => return Vec::new(),
-            Some(_) => STEP_BYTES + 2 * appended,
+            Some(_) => LONGEST_STEP_BYTES.min(STEP_BYTES + 2 * appended),
         };
         let mut due = Vec::new();
         while let Some(entry) = self.entries.pop_front_if(|_| allowed > 0) {

@@ -94,9 +94,18 @@ impl<D: Disk> Leadership<'_, D> {
 
     /// Whether a majority is caught up, so that no commit waits for any other member.
     pub fn has_current_majority(&self) -> bool {
+        self.has_current_majority_without(None)
+    }
+
+    /// Whether commits wait for this member.
+    pub fn needs(&self, member: ReplicaId) -> bool {
+        !self.has_current_majority_without(Some(member))
+    }
+
+    fn has_current_majority_without(&self, member: Option<ReplicaId>) -> bool {
         let members = self.membership;
         members.has_quorum(|node| {
-            let is_current = |id| self.is_answering(id) && self.is_caught_up(id);
+            let is_current = |id| Some(id) != member && self.is_answering(id) && self.is_caught_up(id);
             node == self.id.node || members.on(node).is_some_and(|it| is_current(it.id))
         })
     }

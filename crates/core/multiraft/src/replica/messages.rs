@@ -16,6 +16,10 @@ use crate::message::{ACKNOWLEDGEMENT_FOLLOWS, Envelope, Payload, RaftMessage};
 use crate::starts::Start;
 use crate::witnessing::Forked;
 
+/// In an append's context: no majority is current without its recipient. Since format [`NEEDED_FORMAT`].
+const NEEDED: u8 = b'+';
+const NEEDED_FORMAT: u16 = 28;
+
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether to drop a leader's message that a much later one has overtaken. Each would reset the election timer, so a trickle
     /// of old ones would hide the leader's death.
@@ -39,7 +43,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         sender: Start,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
-        if !self.is_active() || self.would_choke_on(&message) {
+        if !self.is_active() || self.would_choke_on(&message, io.has_long_backlogs) {
             return;
         }
         match self.witnessing.admit((&mut self.raft, self.lifecycle.state()), &mut message, compared) {
@@ -86,13 +90,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// A follower whose disk is far behind with its pages drops new entries, which its leader sends again. So it only falls behind, and
-    /// its lane does not wait for the disk.
-    fn would_choke_on(&self, message: &Message) -> bool {
+    /// A [choked](Self::is_choked) follower drops new entries, which its leader sends again, so it only falls behind. If the leader
+    /// cannot do without it, it stores them while its lane has memory for unapplied entries.
+    fn would_choke_on(&self, message: &Message, has_long_backlogs: bool) -> bool {
+        let is_needed = || message.context.iter().any(|flag| [URGENT, NEEDED].contains(flag));
         message.msg_type == MessageType::MsgAppend
             && !message.entries.is_empty()
-            && self.state().is_some_and(|state| !state.machine.pages().is_empty())
-            && self.raft.store().disk().is_choked()
+            && self.is_choked()
+            && (has_long_backlogs || !is_needed())
     }
 
     /// A voter's disk is [slow](super::hung_disk), and the candidate keeps its term meanwhile.
@@ -135,9 +140,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !self.witnessing.may_send(&message) {
             return;
         }
-        if message.msg_type == MessageType::MsgAppend && self.is_waiting_for_backlog(io.now, &message) {
+        if message.msg_type == MessageType::MsgAppend {
+            let to = ReplicaId::from_raft(message.to);
             // `raft` neither sets nor reads an append's context.
-            message.context = vec![URGENT].into();
+            if self.is_waiting_for_backlog(io.now, &message) {
+                message.context = vec![URGENT].into();
+            } else if io.format.uses(NEEDED_FORMAT) && self.leadership(io.now).is_none_or(|it| it.needs(to)) {
+                message.context = bytes::Bytes::from_static(&[NEEDED]);
+            }
         }
         if message.msg_type == MessageType::MsgHeartbeat {
             // `raft` neither sets nor reads a heartbeat's index or its `log_term`.

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
-use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId, OwnSlowness};
 
-use super::{TURN, run, run_each, run_with};
+use super::{TURN, each_seed, run, run_each, run_with};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::server::SimInput;
@@ -198,7 +197,71 @@ fn a_replica_whose_disk_is_choked_with_pages_carries_its_shard_when_another_dies
         assert!(script.is_accepted(mint.id()), "the shard waits for a disk's pages");
         drive.borrow_mut().is_choked = false;
     };
-    known_bug("needed-replica-waits-for-its-pages", "the shard waits for a disk's pages", || {
-        run_with(0, |mix| mix.tuning.ledger.spool.page_bytes = 200, play);
+    run_with(0, |mix| mix.tuning.ledger.spool.page_bytes = 200, play);
+}
+
+/// A real lane that applied them would wait for its disk, and answer nothing. The leader or the other follower dies, and the
+/// memory for unapplied entries either holds what the replica has missed or leaves the new ones to an annex.
+#[test]
+fn a_choked_replica_that_is_needed_applies_nothing_however_far_behind_it_is() {
+    each_seed(8, |seed| {
+        let (is_leader_lost, has_memory) = (seed % 2 == 0, seed % 4 < 2);
+        let tune = |mix: &mut Mix| {
+            mix.tuning.ledger.spool.page_bytes = 200;
+            mix.tuning.replica.max_replay_bytes = if has_memory { 1 << 20 } else { 4 << 10 };
+            // No checkpoint ends, so the replica needs no snapshot.
+            mix.tuning.replica.checkpoint_bytes_per_s = 1;
+        };
+        run_with(seed, tune, |script| {
+            let [leader, choked, other] = script.members();
+            script.world.archive.down_until = Duration::MAX;
+            (0..5).for_each(|_| _ = script.pay(leader));
+            script.wait(Duration::from_secs(1));
+            let drive = script.world.servers[script.server(choked)].drive.clone();
+            drive.borrow_mut().is_choked = true;
+            let applied_by_choked = |script: &AttackScript| {
+                let lanes = script.world.servers[script.server(choked)].lanes();
+                lanes.flat_map(|lane| lane.statuses()).find(|it| it.group == SHARD).map(|it| it.applied)
+            };
+            let before = applied_by_choked(script);
+            (0..400).for_each(|_| _ = script.pay(leader));
+
+            let (dead, survivor) = if is_leader_lost { (leader, other) } else { (other, leader) };
+            script.crash(dead);
+            let mint = script.new_mint();
+            for _ in 0..5 {
+                script.ask(survivor, ClientRequest::Submit(mint.clone()));
+                script.wait(Duration::from_secs(1));
+            }
+            assert!(script.is_accepted(mint.id()), "the shard waits for a disk's pages");
+            assert_eq!(applied_by_choked(script), before, "it has made more pages");
+            assert!(has_memory || script.has_reached("annex: begun"), "the script needs memory to run short");
+
+            drive.borrow_mut().is_choked = false;
+            let applied = script.applied(SHARD);
+            script.wait_for("it to catch up", |script| applied_by_choked(script) >= Some(applied));
+        });
     });
+}
+
+/// Each seems current to the leader, so neither is told that it is needed.
+#[test]
+fn two_followers_that_have_dropped_entries_are_sent_them_as_soon_as_one_has_room() {
+    let play = |script: &mut AttackScript| {
+        let [leader, first, second] = script.members();
+        script.world.archive.down_until = Duration::MAX;
+        (0..5).for_each(|_| _ = script.pay(leader));
+        script.wait(Duration::from_secs(1));
+        let drives = [first, second].map(|it| script.world.servers[script.server(it)].drive.clone());
+        drives.iter().for_each(|it| it.borrow_mut().is_choked = true);
+        let mints = Vec::from_iter((0..100).map(|_| script.new_mint()));
+        for mint in &mints {
+            script.ask(leader, ClientRequest::Submit(mint.clone()));
+            script.wait(TURN);
+        }
+        assert!(!script.is_accepted(mints[0].id()), "the script needs both to drop entries");
+        drives[0].borrow_mut().is_choked = false;
+        script.expect_within(Duration::from_millis(200), "the commit", |it| it.is_accepted(mints[0].id()));
+    };
+    each_seed(8, |seed| run_with(seed, |mix| mix.tuning.ledger.spool.page_bytes = 200, play));
 }
