@@ -93,6 +93,7 @@
 - [Bytes in the log](log-entries.md)
 - [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)
 - [A log that overwrites](overwritten-log.md)
+- [A start reads its log once, on every core, and a large node keeps half as much log](quicker-starts.md)
 - [A disk that is too slow for its pages holds up only its own node](slow-disks-and-pages.md)
 - [Small files and power cuts](small-files.md)
 - [Writing the log once](stamped-log.md)

@@ -76,7 +76,7 @@ place the replica starts Raft anew on it, by the path that a restart takes. A cr
 - **History** is one row for each accepted payment, kept until the [horizon](../../docs/architecture.md#the-horizon) has passed it. A row holds a serial number: how many payments its shard
   had accepted by then.
 
-A checkpoint is due when the shard's log has grown by `checkpoint_after`, and by twice its state. It is due sooner if a restart would replay more than 256 MiB on each core, and more than the states' size.
+A checkpoint is due when the shard's log has grown by `checkpoint_after`, and by twice its state. It is due sooner if a restart would replay more than 256 MiB on each core, and more than [half the states' size](quicker-starts.md).
 Checkpoints, pages and the archive's segments are written past the page cache, a megabyte at most at a time, so that the log's syncs do not queue behind them ([why](background-writes.md)).
 
 A start loads each checkpoint and replays the log that follows it, for [several shards at once](../../crates/core/multiraft/src/host/replay.rs). The node opens no

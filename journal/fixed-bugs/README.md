@@ -135,6 +135,7 @@
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
 - [A page that a running leader lost was taken for archived](lost-page-taken-for-archived.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
+- [A shard that needed a replica with a slow disk waited until that had written the pages that it missed](needed-replica-waits-for-its-pages.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [Many quiet groups make the log tens of times larger than its entries](outlines-outpace-copying.md)

@@ -47,7 +47,6 @@
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [With a million frozen owners, a burst of wide orders stops all payments](many-orders-stop-payments.md)
 - [`move-archive` refuses if a note's ledger ID is damaged in both stores](move-refuses-a-damaged-note.md)
-- [A shard that needs a replica with a slow disk waits until that has written the pages that it missed](needed-replica-waits-for-its-pages.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [An annex from an earlier outage stops a shard for the whole catch-up](old-annex-stops-a-shard.md)
 - [A replica on an old disk may need the archive to catch up](old-disk-needs-the-archive.md)
@@ -65,7 +64,7 @@
 - [A flood of one shop's refunds stops the transfers of all others](refunds-stop-others-transfers.md)
 - [A sale can be refunded too much](refunds-that-the-index-cannot-count.md)
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
-- [A restart can replay its log for 23 s](restarts-are-slow.md)
+- [A full node takes about 10 s to restart](restarts-are-slow.md)
 - [After a restore, a wrong clock can let a wallet's copy take an invoice again](restore-needs-right-clocks.md)
 - [After a restore as root, nodes that run as `tollgate` cannot archive](restored-archive-is-not-writable.md)
 - [A restore forgets which signing keys were revoked](revoked-key-returns-after-a-restore.md)

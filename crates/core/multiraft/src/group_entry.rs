@@ -44,6 +44,11 @@ impl GroupEntry {
         (!is_for_machine(entry)).then(|| decode(Stamp::strip(entry)))
     }
 
+    /// The others change only [the applied state](crate::state::AppliedState::apply_note).
+    pub fn changes_range_or_members(&self) -> bool {
+        !matches!(self, Self::CloseSplit | Self::Witnesses(_) | Self::Attendance(_))
+    }
+
     pub fn attendance_in(entry: &Entry) -> Option<Attendance> {
         if let Self::Attendance(note) = Self::of(entry)? { Some(note) } else { None }
     }

@@ -111,6 +111,17 @@ impl<M: StateMachine> AppliedState<M> {
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
+    /// Carries out the last entry, which is about the group but changes neither its range nor its members.
+    pub fn apply_note(&mut self, note: GroupEntry) {
+        match note {
+            GroupEntry::CloseSplit => self.open_split = None,
+            GroupEntry::Witnesses(seats) => self.roster = Roster { number: self.applied.index, seats },
+            // The lineage has taken it.
+            GroupEntry::Attendance(_) => {}
+            change => unreachable!("only a replica can apply {change:?}"),
+        }
+    }
+
     /// Carries out an entry that is not a [`GroupEntry`]. A new leader's first is empty.
     pub fn apply_writes(
         &mut self,

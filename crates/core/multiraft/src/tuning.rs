@@ -41,10 +41,11 @@ impl ReplicaTuning {
     /// A checkpoint is also due when a restart would replay more than this of all a lane's logs, given the size of its states.
     ///
     /// A log that is long for its states saves few writes, and takes long to reach its full size. Until then it needs new
-    /// blocks, which a disk may be slow to provide (journal/decisions/new-blocks.md).
+    /// blocks, which a disk may be slow to provide (journal/decisions/new-blocks.md). A log of half the states' size takes about as
+    /// long to replay as they take to load (journal/decisions/quicker-starts.md).
     pub fn replay_bytes(&self, state_bytes: u64) -> u64 {
         let wanted = state_bytes + state_bytes / 2;
-        wanted.max(self.min_replay_bytes).min(self.max_replay_bytes).max(state_bytes)
+        wanted.max(self.min_replay_bytes).min(self.max_replay_bytes).max(state_bytes / 2)
     }
 }
 
@@ -86,6 +87,6 @@ mod tests {
     fn a_lanes_logs_follow_its_states_within_the_bound_on_a_replay() {
         let tuning = ReplicaTuning { max_replay_bytes: 1024 << 20, ..ReplicaTuning::default() };
         let mib = [0, 100, 300, 700, 5_000].map(|state| tuning.replay_bytes(state << 20) >> 20);
-        assert_eq!(mib, [200, 200, 450, 1024, 5_000]);
+        assert_eq!(mib, [200, 200, 450, 1024, 2_500]);
     }
 }

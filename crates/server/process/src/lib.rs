@@ -4,6 +4,7 @@ mod build;
 pub mod limits;
 mod log_queue;
 mod logging;
+mod parallel;
 mod parent;
 mod priority;
 mod stopwatch;
@@ -19,6 +20,7 @@ use tollgate_topology::Timestamp;
 pub use self::build::{Build, note_required_format, offered_formats};
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
+pub use self::parallel::map_in_parallel;
 pub use self::parent::end_with_parent;
 pub use self::priority::{
     go_after_payments, go_before_other_threads, set_lane_priority, yield_to_other_threads,

@@ -68,6 +68,10 @@ impl CheckpointFile {
         self.summary.pieces.len() as u64
     }
 
+    pub fn evict(&self) {
+        self.file.evict();
+    }
+
     pub fn piece(&self, number: u64) -> Result<Vec<u8>> {
         self.file.read(self.summary.pieces[number as usize].clone())
     }

@@ -10,10 +10,11 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use tollgate_multiraft::disk::{Entry, StoredGroup};
+use tollgate_process::map_in_parallel;
 use tollgate_topology::GroupId;
 
 use crate::{
-    aside, checkpoints, dir,
+    START_THREADS, aside, checkpoints, dir,
     failure::{At, Failure, Result, unless_damaged},
     history,
     layout::{FORMAT_VERSION, HISTORY, SPOOL},
@@ -36,13 +37,14 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
     let (marker, pages, stored) = (data_dir.join(SUSPECT), Pages::at(&data_dir.join(SPOOL)), log.stored());
     let (mut headers, mut damaged) = (BTreeMap::new(), BTreeMap::new());
     let listed = checkpoints::listed(data_dir)?;
-    for &StoredGroup { group, .. } in stored.iter().filter(|it| it.dropped_at.is_none()) {
-        let check = || {
-            let header = checkpoints::verify(data_dir, group, listed.contains(&group))?;
-            header.iter().try_for_each(|(header, set)| pages.check_present(*set, header.pages.clone()))?;
-            Ok(header)
-        };
-        match unless_damaged(check())? {
+    let check = |group| {
+        let header = checkpoints::verify(data_dir, group, listed.contains(&group))?;
+        header.iter().try_for_each(|(header, set)| pages.check_present(*set, header.pages.clone()))?;
+        Ok(header)
+    };
+    let whole = stored.iter().filter(|it| it.dropped_at.is_none()).map(|it| it.group).collect();
+    for (group, checked) in map_in_parallel(whole, START_THREADS, |group| (group, check(group))) {
+        match unless_damaged(checked)? {
             Ok(header) => headers.extend(header.map(|header| (group, header))),
             Err(damage) => drop(damaged.insert(group, damage)),
         }

@@ -230,6 +230,12 @@ impl SealedFile {
         Ok(frame)
     }
 
+    /// Frees its pages in the cache, which only saves memory.
+    pub fn evict(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     /// Removes the file's name. That is durable only once its directory is synced.
     pub fn delete(&self) -> Result<()> {
         fs::remove_file(&self.path).at(&self.path)

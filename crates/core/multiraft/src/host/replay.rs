@@ -1,7 +1,7 @@
 //! The bulk of a start: loading a checkpoint, and applying the committed entries that follow it.
 //!
 //! This part touches nothing but one group's state and the disk, so a node runs it for several groups at once. It stops at
-//! the first entry that is about the group itself, such as a split. The replica applies the rest on its lane.
+//! the first entry that splits the group or changes its members. The replica applies the rest on its lane.
 
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, Now};
@@ -9,6 +9,7 @@ use tollgate_topology::{GroupId, Now};
 use crate::StateMachine;
 use crate::checksum::is_for_machine;
 use crate::disk::{Corrupt, Disk};
+use crate::group_entry::GroupEntry;
 use crate::state::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
@@ -33,6 +34,10 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
         replays.iter_mut().try_for_each(Self::run)
     }
 
+    pub fn entries_left(&self) -> u64 {
+        self.committed.saturating_sub(self.state.applied.index)
+    }
+
     pub fn run(&mut self) -> Result<(), Corrupt> {
         assert!(!std::mem::replace(&mut self.has_run, true), "a state is restored once");
         let Self { group, now, committed, ref disk, ref mut state, .. } = *self;
@@ -49,12 +54,16 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
         }
         while state.applied.index < committed {
             for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
-                if !is_for_machine(&entry) {
+                let change = GroupEntry::of(&entry);
+                if change.as_ref().is_some_and(GroupEntry::changes_range_or_members) {
                     reached("restart: a replay left a change of the group to its lane");
                     return Ok(());
                 }
                 state.advance_to(&entry);
-                state.apply_writes((group, disk), now, &entry, false);
+                match change {
+                    Some(note) => state.apply_note(note),
+                    None => state.apply_writes((group, disk), now, &entry, false),
+                }
                 if state.machine.has_forked() {
                     return Ok(());
                 }

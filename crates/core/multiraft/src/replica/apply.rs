@@ -2,7 +2,6 @@
 
 use tollgate_probe::reached;
 use tollgate_topology::{Membership, Now};
-use tollgate_witness_rules::Roster;
 
 use super::Replica;
 use crate::StateMachine;
@@ -46,14 +45,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             state.machine.note_sync(sync);
             match change {
                 Some(GroupEntry::Split { at, starts }) => self.split(&mut io.log, at, &starts),
-                Some(GroupEntry::CloseSplit) => state.open_split = None,
-                Some(GroupEntry::Witnesses(seats)) => {
-                    state.roster = Roster { number: entry.index, seats };
+                Some(change) if change.changes_range_or_members() => {
+                    self.change_membership(io.now, &mut io.log, &mut io.standing, change)
+                }
+                Some(note @ GroupEntry::Witnesses(_)) => {
+                    state.apply_note(note);
                     // The earlier witnesses may be gone by the next start.
                     self.save(&mut io.log);
                 }
-                Some(GroupEntry::Attendance(_)) => {}
-                Some(change) => self.change_membership(io.now, &mut io.log, &mut io.standing, change),
+                Some(note) => state.apply_note(note),
                 None => state.apply_writes((self.group, self.raft.store().disk()), io.now, entry, is_ours),
             }
             self.raft.advance_apply_to(entry.index);

@@ -7,13 +7,11 @@
 //!
 //! On a timetable a beat has one or two rounds, and a team's leader makes its entries in a turn of their own.
 
-use std::panic::resume_unwind;
+use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::{Builder, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
-use parking_lot::Mutex;
 use tollgate_admission::Closures;
 use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues, StreamRun};
 use tollgate_archiver as archive;
@@ -102,14 +100,10 @@ fn load(shared: &LaneShared, index: usize, genesis: &Genesis) -> Result<Lane<Lan
 
 /// A starting node has nothing else to do, so every core helps to restore its shards.
 fn run_replays(replays: &mut [GroupReplay<LaneDisk>], threads: usize) -> Result<(), Corrupt> {
-    let (helpers, waiting) = (1..threads.min(replays.len()), Mutex::new(replays.iter_mut()));
-    let work = || std::iter::from_fn(|| waiting.lock().next()).try_for_each(GroupReplay::run);
-    std::thread::scope(|scope| {
-        // With no thread to spare, this one does all the work.
-        let helpers: Vec<_> = helpers.flat_map(|_| Builder::new().spawn_scoped(scope, work)).collect();
-        let join = |helper: ScopedJoinHandle<_>| helper.join().unwrap_or_else(|panic| resume_unwind(panic));
-        helpers.into_iter().fold(work(), |outcome, helper| outcome.and(join(helper)))
-    })
+    let mut replays = Vec::from_iter(replays);
+    // The longest must not be the last to begin.
+    replays.sort_by_key(|it| Reverse(it.entries_left()));
+    process::map_in_parallel(replays, threads, GroupReplay::run).into_iter().collect()
 }
 
 impl<'a> LaneRunner<'a> {

@@ -73,6 +73,16 @@ impl HistoryRow {
         authors.count(self.author, self.record())
     }
 
+    /// The row that counts whenever any of these does: the first, if they have one author.
+    pub fn earliest_of(rows: impl Iterator<Item = Self>) -> Option<(Author, HistoryRecord)> {
+        let mut rows = rows.peekable();
+        let first = *rows.peek()?;
+        let earlier = |least: Self, row: Self| {
+            (row.author == first.author).then_some(if row.record < least.record { row } else { least })
+        };
+        rows.try_fold(first, earlier).map(|row| (row.author, row.record()))
+    }
+
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [a, b, c, d] = self.key;
         [a, b, c, d, self.record, self.author.0]

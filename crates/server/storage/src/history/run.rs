@@ -2,14 +2,18 @@
 //!
 //! The filter and the first ID of each block stay in memory, at 2.25 bytes a row. So a miss almost never
 //! reads, and a hit nearly always reads one block. The operating system's page cache is the only cache.
+//!
+//! A replay looks for payments whose rows the last process wrote, and which no longer count. They are all hits. So a block in
+//! which that happens leaves its earliest row in memory, and is not read again for a state that does not count even that one.
 
 use std::{
     ops::Range,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_multiraft::disk::{Authors, NotAtHand};
+use tollgate_multiraft::disk::{Author, Authors, HistoryRecord, NotAtHand};
 use tollgate_topology::IdRange;
 
 use super::{
@@ -51,7 +55,12 @@ pub type LookUp = std::result::Result<Option<HistoryRow>, NotAtHand>;
 pub struct Run {
     file: SealedFile,
     summary: RunSummary,
+    /// For each block, once a row of this run has been found that did not count.
+    earliest_rows: OnceLock<Box<[OnceLock<EarliestRow>]>>,
 }
+
+/// See [`HistoryRow::earliest_of`].
+type EarliestRow = (Author, HistoryRecord);
 
 impl Run {
     pub fn open(dir: &Path, number: u64) -> Result<Self> {
@@ -59,7 +68,7 @@ impl Run {
         if summary.number != number {
             return Err(file.damage(&format!("it is run {}", summary.number)));
         }
-        Ok(Self { file, summary })
+        Ok(Self { file, summary, earliest_rows: OnceLock::new() })
     }
 
     /// Writes distinct, ascending rows, of which there is at least one.
@@ -79,7 +88,7 @@ impl Run {
             *earlier.iter().min().unwrap_or(&late_expiry)..later.iter().max().unwrap_or(&late_expiry) + 1;
         let summary =
             RunSummary { number, rows: rows.len() as u64, expiries, late_expiry, first_keys, filter };
-        Ok(Self { file: writer.seal(&summary)?, summary })
+        Ok(Self { file: writer.seal(&summary)?, summary, earliest_rows: OnceLock::new() })
     }
 
     /// The narrowest range that holds the expiry of every row.
@@ -121,20 +130,38 @@ impl Run {
 
     pub fn get(&self, key: HistoryKey, authors: &Authors, patience: Patience) -> Result<LookUp> {
         for number in self.first_block(key).. {
-            let place = self.place_of(number).expect("every first key has a block");
-            let block = match patience {
-                Patience::Wait => Some(self.file.read(place)?),
-                Patience::None => self.file.read_at_once(place)?,
-            };
-            let Some(block) = block else { return Ok(Err(NotAtHand)) };
-            let rows = block.as_chunks().0[first_row(&block, key)..].iter().map(HistoryRow::from_bytes);
-            if let Some(row) = rows.take_while(|it| it.key == key).find(|it| it.counts_for(authors)) {
-                return Ok(Ok(Some(row)));
-            } else if self.summary.first_keys.get(number as usize + 1) != Some(&key) {
-                break;
+            let found = self.get_in(number, key, authors, patience)?;
+            if found != Ok(None) || self.summary.first_keys.get(number as usize + 1) != Some(&key) {
+                return Ok(found);
             }
         }
-        Ok(Ok(None))
+        unreachable!("a run has a last block")
+    }
+
+    fn get_in(&self, number: u64, key: HistoryKey, authors: &Authors, patience: Patience) -> Result<LookUp> {
+        let earliest = self.earliest_rows.get().and_then(|blocks| blocks[number as usize].get());
+        if earliest.is_some_and(|&(author, record)| !authors.count(author, record)) {
+            return Ok(Ok(None));
+        }
+        let place = self.place_of(number).expect("every first key has a block");
+        let block = match patience {
+            Patience::Wait => Some(self.file.read(place)?),
+            Patience::None => self.file.read_at_once(place)?,
+        };
+        let Some(block) = block else { return Ok(Err(NotAtHand)) };
+        let rows_from = |first: usize| block.as_chunks().0[first..].iter().map(HistoryRow::from_bytes);
+        let mut rows = rows_from(first_row(&block, key)).take_while(|it| it.key == key).peekable();
+        let has_key = rows.peek().is_some();
+        let found = rows.find(|it| it.counts_for(authors));
+        if has_key
+            && found.is_none()
+            && earliest.is_none()
+            && let Some(row) = HistoryRow::earliest_of(rows_from(0))
+        {
+            let blocks = || self.summary.first_keys.iter().map(|_| OnceLock::new()).collect();
+            self.earliest_rows.get_or_init(blocks)[number as usize].get_or_init(|| row);
+        }
+        Ok(Ok(found))
     }
 
     /// A key has a row for each author, so one that begins a block may also end the block before.

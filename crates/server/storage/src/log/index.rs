@@ -70,6 +70,11 @@ impl GroupLog {
 
 pub type Groups = BTreeMap<GroupId, GroupLog>;
 
+/// Each run's ID, with the lowest index that its group may still have of it.
+pub fn first_entries_of_runs(groups: &Groups) -> impl Iterator<Item = (u64, u64)> {
+    groups.values().flat_map(|log| log.runs.iter().map(|run| (run.id, run.first.max(log.indexes.start))))
+}
+
 #[derive(Default)]
 pub struct Index {
     groups: Groups,

@@ -55,6 +55,12 @@ pub fn name(bytes: &[u8]) -> Option<(u64, u64)> {
     Some((u64::from_le_bytes(*run), u64::from_le_bytes(*rest.first_chunk()?)))
 }
 
+/// The size that a record at the start of `bytes` would have.
+pub fn length(mut bytes: &[u8]) -> Option<usize> {
+    let (.., context_bytes, data_bytes) = Head::deserialize(&mut bytes).ok()?;
+    Some(HEAD_BYTES + context_bytes as usize + data_bytes as usize + TAG_BYTES)
+}
+
 /// The record at the start of `bytes`, if a sound one is there.
 pub fn open(bytes: &[u8]) -> Option<Record> {
     let (run, index, entry_type, context_bytes, data_bytes) = Head::deserialize(&mut &*bytes).ok()?;

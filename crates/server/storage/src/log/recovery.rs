@@ -12,25 +12,33 @@
 //! disk is then an old one, which the witnesses and the partners notice.
 //!
 //! The outline's entries are then looked for in every file. One that is not found costs [its replica](crate::salvage).
+//!
+//! The files are read once, before the outline is known, so they are [scanned](super::scan) for the entries of its two copies.
+//! Only if the outline turns out to have others are they read again.
 
 use std::{
     collections::{BTreeMap, HashMap},
     path::Path,
 };
 
+use tollgate_process::map_in_parallel;
+
 use super::{
     index::{EntryName, Index, Place},
     outline::{Outline, OutlineHead},
-    record::{self, ALIGNMENT},
-    sectors::{BLOCK_DATA_BYTES, LogFile, Stamp, Stamps},
+    scan::{FoundRecord, Scan, Sought},
+    sectors::{BLOCK_DATA_BYTES, LogFile, Stamp},
 };
 use crate::{
-    dir,
+    START_THREADS, dir,
     failure::{At, Failure, Result},
 };
 
-/// The files of the log's folder, by number.
-pub struct FoundFiles(pub BTreeMap<u32, (LogFile, Stamps)>);
+/// The files of the log's folder.
+pub struct FoundFiles {
+    pub by_number: BTreeMap<u32, (LogFile, Scan)>,
+    sought: Sought,
+}
 
 pub struct Recovered {
     /// Of the last write that counts.
@@ -42,28 +50,34 @@ pub struct Recovered {
 }
 
 impl FoundFiles {
-    pub fn read(folder: &Path) -> Result<Self> {
-        let mut files = BTreeMap::new();
+    pub fn read(folder: &Path, copies: &[Outline]) -> Result<Self> {
+        let mut by_number = BTreeMap::new();
         for number in dir::list(folder)?.iter().filter_map(|path| LogFile::number_of(path)) {
             let file = LogFile::open(folder, number)?;
             file.sync()?;
-            let stamps = file.read_stamps()?;
-            files.insert(number, (file, stamps));
+            by_number.insert(number, (file, Scan::default()));
         }
+        let mut found = Self { by_number, sought: Sought::of(copies.iter().map(|it| &it.groups)) };
+        found.scan()?;
         // Recovery must build on nothing that a power cut could still take away.
-        let last_write = |stamps: &Stamps| stamps.writes().map(|it| it.write).max();
-        if let Some((file, stamps)) = files.values_mut().max_by_key(|(_, stamps)| last_write(stamps)) {
+        let last_write = |scan: &Scan| scan.stamps.writes().map(|it| it.write).max();
+        if let Some((file, scan)) = found.by_number.values_mut().max_by_key(|(_, scan)| last_write(scan)) {
             file.sync_and_evict()?;
-            *stamps = file.read_stamps()?;
+            *scan = found.sought.scan(file)?;
         }
-        Ok(Self(files))
+        Ok(found)
+    }
+
+    fn scan(&mut self) -> Result<()> {
+        let scan = |(file, scan): &mut (LogFile, Scan)| self.sought.scan(file).map(|it| *scan = it);
+        map_in_parallel(self.by_number.values_mut().collect(), START_THREADS, scan).into_iter().collect()
     }
 
     /// `None` if no outline is left.
-    pub fn recover(&self, copies: Vec<Outline>) -> Result<Option<Recovered>> {
+    pub fn recover(&mut self, copies: Vec<Outline>) -> Result<Option<Recovered>> {
         let mut traces = BTreeMap::new();
-        for (&file, (_, stamps)) in &self.0 {
-            traces.extend(stamps.writes().map(|stamp| (stamp.write, (file, stamp))));
+        for (&file, (_, scan)) in &self.by_number {
+            traces.extend(scan.stamps.writes().map(|stamp| (stamp.write, (file, stamp))));
         }
         self.check_is_one_log(&copies)?;
         traces.extend(copies.iter().map(|it| (it.head.stamp.write, (it.head.file, it.head.stamp))));
@@ -82,8 +96,12 @@ impl FoundFiles {
                 continue;
             };
             let is_followed = self.stamps(file, stamp.end..stamp.end + 1).next().is_some();
+            if !self.sought.covers(&groups) {
+                self.sought = Sought::of([&groups]);
+                self.scan()?;
+            }
             let mut index = Index::new(groups);
-            self.locate_entries(&mut index, head)?;
+            self.locate_entries(&mut index, head);
             let may_lack_last_write = has_lost_write || !is_followed;
             return Ok(Some(Recovered { head, last_begun, index, may_lack_last_write }));
         }
@@ -91,11 +109,11 @@ impl FoundFiles {
     }
 
     fn stamps(&self, file: u32, blocks: std::ops::Range<u32>) -> impl Iterator<Item = Stamp> {
-        self.0.get(&file).into_iter().flat_map(move |(_, stamps)| stamps.among(blocks.clone()))
+        self.by_number.get(&file).into_iter().flat_map(move |(_, scan)| scan.stamps.among(blocks.clone()))
     }
 
     fn outline(&self, file: u32, stamp: Stamp) -> Result<Option<Outline>> {
-        let bytes = self.0.get(&file).map(|(file, _)| file.read(stamp.offsets())).transpose()?;
+        let bytes = self.by_number.get(&file).map(|(file, _)| file.read(stamp.offsets())).transpose()?;
         let is_here = |it: &Outline| (it.head.file, it.head.stamp) == (file, stamp);
         Ok(bytes.and_then(|bytes| Outline::decode(&bytes)).filter(is_here))
     }
@@ -108,39 +126,27 @@ impl FoundFiles {
             false => Err(Failure::corrupt("its files are from two different logs")),
         };
         copies.iter().try_for_each(&mut check)?;
-        for (&number, (file, stamps)) in &self.0 {
+        for (&number, (file, Scan { stamps, .. })) in &self.by_number {
             let mut outlines = stamps.writes().filter_map(|stamp| self.outline(number, stamp).transpose());
             outlines.next().transpose()?.iter().try_for_each(&mut check).at(&file.path)?;
         }
         Ok(())
     }
 
-    fn locate_entries(&self, index: &mut Index, last: OutlineHead) -> Result<()> {
+    fn locate_entries(&self, index: &mut Index, last: OutlineHead) {
         let groups = HashMap::<_, _, hashbrown::DefaultHashBuilder>::from_iter(index.runs());
-        let mut data = Vec::new();
-        for (&number, (file, stamps)) in &self.0 {
+        for (&file, (_, Scan { stamps, records })) in &self.by_number {
             // What follows the last write is about to be overwritten.
-            let end = match number == last.file {
-                true => last.stamp.offsets().end,
-                false => file.file.metadata().at(&file.path)?.len() as usize,
-            };
-            file.read_into(0..end, &mut data)?;
-            let mut offset = 0;
-            while let Some((run, at)) = data.get(offset..).and_then(record::name) {
-                let is_needed = |&group: &_| index.find(group, at).is_some_and(|(it, _)| it.id == run);
-                let needed = groups.get(&run).copied().filter(is_needed);
-                let Some((group, record)) = needed.and_then(|it| Some((it, record::open(&data[offset..])?)))
-                else {
-                    offset += ALIGNMENT;
-                    continue;
-                };
+            let end = if file == last.file { last.stamp.offsets().end } else { usize::MAX };
+            for &FoundRecord { run, index: at, offset, bytes } in records {
+                let Some(&group) = groups.get(&run).filter(|_| offset + bytes <= end) else { continue };
                 let block = (offset / BLOCK_DATA_BYTES) as u32;
                 let write = stamps.among(block..block + 1).map(|it| it.write).min().unwrap_or(0);
-                let place = Place { write, file: number, offset, bytes: record.bytes as u32 };
-                index.locate(EntryName { group, run, index: at }, place);
-                offset += record.bytes.next_multiple_of(ALIGNMENT);
+                index.locate(
+                    EntryName { group, run, index: at },
+                    Place { write, file, offset, bytes: bytes as u32 },
+                );
             }
         }
-        Ok(())
     }
 }

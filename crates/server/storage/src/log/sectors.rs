@@ -118,39 +118,32 @@ impl LogFile {
         path.file_stem().filter(|_| path.extension() == Some(EXTENSION.as_ref()))?.to_str()?.parse().ok()
     }
 
-    pub fn read_stamps(&self) -> Result<Stamps> {
+    /// Reads the whole file in steps. Each adds its data to `data`, and calls `take`, which may remove some.
+    pub fn read_all(&self, data: &mut Vec<u8>, mut take: impl FnMut(&mut Vec<u8>)) -> Result<Stamps> {
         let mut stamps = Vec::new();
         self.read_sectors(0..usize::MAX, |step| {
             let sectors = step.as_chunks::<SECTOR_BYTES>().0;
             stamps.extend(sectors.iter().map(|it| *it.last_chunk().expect("a sector ends in its stamp")));
+            append_data(step, data);
+            take(data);
         })?;
         Ok(Stamps::of(&stamps))
     }
 
     /// Reads the data at `offsets`, or as much of it as the file has.
     pub fn read(&self, offsets: Range<usize>) -> Result<Vec<u8>> {
-        let mut data = Vec::new();
-        self.read_into(offsets, &mut data)?;
+        let sectors = offsets.start / DATA_BYTES..offsets.end.div_ceil(DATA_BYTES);
+        let mut data = Vec::with_capacity(sectors.len() * DATA_BYTES);
+        self.read_sectors(sectors.clone(), |step| append_data(step, &mut data))?;
+        data.truncate(offsets.end - sectors.start * DATA_BYTES);
+        data.drain(..data.len().min(offsets.start - sectors.start * DATA_BYTES));
         Ok(data)
     }
 
-    /// The same in place of what `data` holds.
-    pub fn read_into(&self, offsets: Range<usize>, data: &mut Vec<u8>) -> Result<()> {
-        let sectors = offsets.start / DATA_BYTES..offsets.end.div_ceil(DATA_BYTES);
-        data.clear();
-        data.reserve(sectors.len() * DATA_BYTES);
-        self.read_sectors(sectors.clone(), |step| {
-            step.chunks(SECTOR_BYTES).for_each(|it| data.extend(&it[..it.len().min(DATA_BYTES)]))
-        })?;
-        data.truncate(offsets.end - sectors.start * DATA_BYTES);
-        data.drain(..data.len().min(offsets.start - sectors.start * DATA_BYTES));
-        Ok(())
-    }
-
-    /// Passes on these sectors in steps, as far as the file has them. Only the last step can end inside one. A buffer for a whole
-    /// file would be fresh memory, which costs more than the reading.
+    /// Passes on these sectors in steps, as far as the file has them. Only the last step can end inside one. A step stays in the
+    /// processor's cache, while a buffer for a whole file would be fresh memory, which costs more than the reading.
     fn read_sectors(&self, sectors: Range<usize>, mut take: impl FnMut(&[u8])) -> Result<()> {
-        const STEP_SECTORS: usize = (2 << 20) / SECTOR_BYTES;
+        const STEP_SECTORS: usize = (256 << 10) / SECTOR_BYTES;
         let mut buffer = vec![0; sectors.len().min(STEP_SECTORS) * SECTOR_BYTES];
         for first in sectors.clone().step_by(STEP_SECTORS) {
             let step = &mut buffer[..(sectors.end - first).min(STEP_SECTORS) * SECTOR_BYTES];
@@ -229,6 +222,10 @@ impl LogFile {
             .at(&self.path)?;
         Ok(())
     }
+}
+
+fn append_data(sectors: &[u8], data: &mut Vec<u8>) {
+    sectors.chunks(SECTOR_BYTES).for_each(|it| data.extend_from_slice(&it[..it.len().min(DATA_BYTES)]));
 }
 
 /// Blocks that have stamps, and belong to no write.

@@ -240,7 +240,7 @@ mod tests {
             std::thread::sleep(Duration::from_millis(10));
         }
         let Room { number, file, stamped, .. } = take(&mut space, 400);
-        let stamps = file.read_stamps().unwrap();
+        let stamps = file.read_all(&mut Vec::new(), Vec::clear).unwrap();
         assert_eq!((number, stamped, stamps.sound_blocks(), stamps.writes().count()), (2, 1024, 1024, 0));
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
     }

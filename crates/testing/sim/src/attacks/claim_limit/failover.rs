@@ -37,6 +37,21 @@ fn slowest_payment(script: &mut AttackScript) -> Duration {
     slowest
 }
 
+/// The lane would apply the rest of every such log by itself, on one core.
+#[test]
+fn a_replay_goes_on_past_the_note_of_an_absence() {
+    super::run(0, |script| {
+        let [leader, absent, restarted] = script.members();
+        script.crash(absent);
+        script.wait(Duration::from_secs(3));
+        (0..5).for_each(|_| _ = script.pay(leader));
+        script.crash(restarted);
+        script.restart(restarted);
+        script.pay(leader);
+        assert!(!script.has_reached("restart: a replay left a change of the group to its lane"));
+    });
+}
+
 #[test]
 fn no_payment_takes_a_second_when_a_leader_falls_silent() {
     let slowest = Vec::from_iter((0..8).map(|seed| run(seed, slowest_payment)));
