@@ -2,6 +2,9 @@
 //!
 //! Every shard must know every frozen owner, and a node has many shards. So a set never changes, and is named by a digest of how
 //! it came about. A shard that needs a set which the process already has takes that one. No shard can tell that it shares.
+//!
+//! Replicas are compared by that digest, which would not show a change in memory. So each bucket has a checksum, which is verified
+//! whenever its accounts are copied: by an order, or into a checkpoint.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, Weak};
@@ -68,6 +71,7 @@ struct Bucket {
     accounts: Arc<[Account]>,
     /// A Bloom filter with all of an owner's bits in one word. It spares most payments a search of cold memory.
     filter: Arc<[u64]>,
+    checksum: u64,
 }
 
 impl Bucket {
@@ -77,13 +81,21 @@ impl Bucket {
             let (word, bits) = place_in_filter(&owner.0, filter.len());
             filter[word] |= bits;
         }
-        Self { accounts: accounts.into(), filter: filter.into() }
+        Self { checksum: checksum(&accounts, &filter), accounts: accounts.into(), filter: filter.into() }
+    }
+
+    fn verified(&self) -> &[Account] {
+        assert!(
+            checksum(&self.accounts, &self.filter) == self.checksum,
+            "the frozen owners have changed in memory"
+        );
+        &self.accounts
     }
 
     /// The owners ascend.
     fn after(&self, owners: &[PublicKey], asset: Asset, action: FreezeAction) -> Self {
         let (mut accounts, mut rest) =
-            (Vec::with_capacity(self.accounts.len() + owners.len()), &self.accounts[..]);
+            (Vec::with_capacity(self.accounts.len() + owners.len()), self.verified());
         for account in owners.iter().map(|&owner| (owner, asset)) {
             let (before, later) = rest.split_at(rest.partition_point(|it| *it < account));
             accounts.extend_from_slice(before);
@@ -93,6 +105,22 @@ impl Bucket {
         accounts.extend_from_slice(rest);
         Self::new(accounts)
     }
+}
+
+/// Each step is one-to-one, so it keeps any change of one word.
+fn checksum(accounts: &[Account], filter: &[u64]) -> u64 {
+    let mix = |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    let add = |sum, (owner, asset): &Account| {
+        owner
+            .0
+            .as_chunks()
+            .0
+            .iter()
+            .chain([&asset.to_bytes()])
+            .map(|it| u64::from_le_bytes(*it))
+            .fold(sum, mix)
+    };
+    filter.iter().copied().fold(accounts.iter().fold(0, add), mix)
 }
 
 /// An owner is a key or a hash, so its bytes need no hashing. One that is chosen to collide costs only a search.
@@ -149,7 +177,7 @@ impl FrozenOwners {
 
     #[inline]
     pub(crate) fn contains(&self, owner: &[u8; 32], asset: Asset) -> bool {
-        let Bucket { accounts, filter } = &self.0.value[usize::from(owner[0])];
+        let Bucket { accounts, filter, .. } = &self.0.value[usize::from(owner[0])];
         let (word, bits) = place_in_filter(owner, filter.len());
         filter.get(word).is_some_and(|it| it & bits == bits)
             && accounts.binary_search(&(PublicKey(*owner), asset)).is_ok()
@@ -166,9 +194,13 @@ impl FrozenOwners {
         self.0.value.iter().map(|it| it.accounts.len() as u32).sum()
     }
 
-    /// In ascending order.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Account> {
-        self.0.value.iter().flat_map(|it| &it.accounts[..])
+    /// In ascending order, without the first so many.
+    pub(crate) fn iter_from(&self, mut skipped: usize) -> impl Iterator<Item = &Account> {
+        self.0.value.iter().flat_map(move |bucket| {
+            let own = skipped.min(bucket.accounts.len());
+            skipped -= own;
+            if own == bucket.accounts.len() { &[] } else { &bucket.verified()[own..] }
+        })
     }
 }
 
@@ -208,12 +240,23 @@ mod tests {
             for order in orders.iter().map(|(owners, [is_euro, is_thaw])| order(owners, *is_euro, *is_thaw)) {
                 set = set.after(&share_order(&order));
                 order.apply_to(&mut plain);
-                prop_assert!(set.iter().eq(&plain) && FrozenOwners::from(&plain).iter().eq(&plain));
+                prop_assert!(set.iter_from(0).eq(&plain) && FrozenOwners::from(&plain).iter_from(0).eq(&plain));
+                prop_assert!(set.iter_from(5).eq(plain.iter().skip(5)));
                 for account in (0..128).map(|n| (owner([n % 4, n / 4 % 16]), asset(n >= 64))) {
                     prop_assert_eq!(set.contains(&account.0.0, account.1), plain.contains(&account));
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_set_that_has_changed_in_memory_reaches_no_checkpoint_and_no_later_set() {
+        let order = share_order(&order(&[[1, 2]], true, false));
+        let mut value = FrozenOwners::default().after(&order).0.value.clone();
+        value[85].accounts = [(owner([1, 3]), asset(true))].into();
+        let set = FrozenOwners(Arc::new(Named { digest: [1; 32], value }));
+        assert!(std::panic::catch_unwind(|| set.iter_from(0).count()).is_err());
+        assert!(std::panic::catch_unwind(|| set.after(&order).count()).is_err());
     }
 
     #[test]

@@ -129,7 +129,7 @@ impl Freezes {
 
     pub fn capture_piece(&mut self) -> Option<FreezesPiece> {
         let (set, captured) = self.capturing.take()?;
-        let accounts = Vec::from_iter(set.iter().skip(captured).take(ACCOUNTS_PER_PIECE).copied());
+        let accounts = Vec::from_iter(set.iter_from(captured).take(ACCOUNTS_PER_PIECE).copied());
         (!accounts.is_empty()).then(|| {
             self.capturing = Some((set, captured + accounts.len()));
             FreezesPiece::Accounts(accounts)
