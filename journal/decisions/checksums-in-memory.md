@@ -32,7 +32,7 @@ The check now comes before the leader judges a payment. A damaged input could ot
 
 - A copy that is made and used within one call, and so lies in the processor's cache: the log's buffer until it is sealed, and a payment that is unpacked and then appended to the spool.
 - A flip between the link's own checksum and the signature thread. That payment is rejected as forged, and nothing is archived.
-- The Claims that a validator makes of a payment's inputs, until they are in an entry.
+- The Claims that a validator makes of a payment's inputs, until they are in an entry. The payment itself is verified before any rejection.
 
 ## Options that we rejected without building them
 

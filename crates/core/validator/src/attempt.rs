@@ -656,7 +656,12 @@ impl Attempt {
     fn end(&mut self, verdict: Verdict, world: &mut impl AttemptContext) {
         assert_ne!(self.stage, AttemptStage::Over, "an attempt answers once");
         self.stage = AttemptStage::Over;
-        world.emit(Effect::Answer(verdict));
+        // The shards have judged Claims that were made of this copy, and the client's own may be sound.
+        let is_damaged = || self.payment.checksum().is_some() && !self.payment.is_intact();
+        world.emit(Effect::Answer(match verdict {
+            Verdict::Rejected(_) if is_damaged() => deferred(RetryReason::Overloaded),
+            verdict => verdict,
+        }));
     }
 
     fn inputs_that_are(&self, wanted: Hold) -> impl Iterator<Item = u16> {

@@ -11,6 +11,8 @@ mod attempt;
 mod backlog_tests;
 mod caution;
 mod commit_order;
+#[cfg(test)]
+mod damage_tests;
 mod health;
 mod lines;
 mod shard_client;
