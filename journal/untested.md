@@ -46,8 +46,7 @@ Testers and reviewers (models) found these, by reading or with scripts of their 
 ## Found by reading, or seen without a script, since 1.2.0
 
 - On starved machines, a node refused a token that `credential issue` had just returned, as unknown. 1.2.0 does so too. Not traced.
-- Replicas compare their frozen owners only by a hash of the orders, so a wrong set would pass as "replicas agree".
-- Nodes compare revocations by a count and a plain sum of client IDs.
-- A restore keeps every thaw, but `--until` may drop the seizure before it.
+- Nodes compare revocations by a count and a plain sum of client IDs. Those are 32 bits of a hash or a key, so two sets agree by chance at most once in 2^32, and only an admin can choose one.
+- `restore plan --until` does not learn of early timestamps if their leader died within half a second, or restarted before any store could be written.
 - A folder whose note in `exports/scrubs` is deleted counts as read back when its worker starts.
 - `move-archive` does not check that the copy has `notes/`, `lockers/`, `losses/`, `tails/` or `went-back`. A salvage that ends during a long `found` is left out with no refusal.

@@ -114,6 +114,7 @@
 
 ## Restores and audits
 
+- [A restore doubts what it may have lost, and nodes leave it reminders](doubts-and-reminders.md)
 - [Exports, and audits by watermark](exports.md)
 - [A restore makes no money](no-cover.md)
 - [Notes in the stores keep a ledger to one history](notes-in-the-stores.md)

@@ -128,6 +128,7 @@
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [A set of frozen owners that had changed in memory was never noticed](frozen-owners-change-in-memory.md)
 - [A disk below its reserve filled itself with checkpoints, and every node stopped](full-disk-filled-itself.md)
 - [Disks that an outage had filled stayed full, and all payments stayed refused](full-disk-outlasts-an-outage.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
@@ -179,6 +180,7 @@
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [`move-archive` passed copies whose small files were zeros](move-passes-zeroed-small-files.md)
 - [`move-archive` passed a copy that was filled with zeros](move-passes-zeros.md)
+- [`move-archive` took a damaged note for another ledger's archive](move-refuses-a-damaged-note.md)
 - [`move-archive` passed an incomplete copy, and old stores that it had not told](move-takes-an-incomplete-copy.md)
 - [Under load, a sound replacement store was called a fork](new-store-is-called-a-fork.md)
 - [A replacement store passed its comparison with segments missing](new-store-passes-with-files-missing.md)
@@ -191,6 +193,7 @@
 - [Amid a handover, a read-back blamed a sound archive](read-back-amid-a-handover.md)
 - [A store that had passed its comparison was not a whole archive](replaced-store-was-not-whole.md)
 - [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
+- [After a restore as root, nodes that ran as `tollgate` could not archive](restored-archive-is-not-writable.md)
 - [The way back from a copy that was named the archive left out its sealed IDs](seals-in-a-named-copy.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
 - [One silent zone of witnesses stopped all archiving in a large cluster](silent-witnesses-stop-archiving.md)
@@ -207,6 +210,7 @@
 - [One unreadable `watermark` kept a replaced store from passing, with no alarm](unreadable-mark-blocks-a-new-store.md)
 - [A node that could not read which stores it had used believed a fork](unreadable-record-of-stores.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)
+- [A write made a missing store's folder anew](write-remakes-a-missing-store.md)
 
 ## Restores and audits
 
@@ -226,6 +230,7 @@
 - [After a start from a backup, a restore called a sound segment damaged](false-watermarks.md)
 - [`--give-up-plan` also hid the later plan that had founded a cluster](given-up-plan-hides-a-later-one.md)
 - [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
+- [After a restore that lost a freeze or a rotation, a frozen owner could spend, or an old issuer mint](lost-order-thaws-an-owner.md)
 - [`audit --offline` missed an absent sealed file, and failed amid a split](offline-audit-misjudges-absence.md)
 - [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
 - [Salvage in the wrong order lost an annex's acks](order-of-salvage-loses-acks.md)
@@ -259,6 +264,7 @@
 - [`--old-cluster-is-stopped` was believed while the whole cluster answered](stopped-is-believed-of-a-running-cluster.md)
 - [Two stores at one path gave two restored clusters](two-stores-at-one-path.md)
 - [In a salvage without witnesses, a disk that had not applied a split cast no vote for the new shard](unapplied-split-casts-no-vote.md)
+- [After an outage, `restore plan --until TIME` kept payments that were made after TIME](until-keeps-later-payments.md)
 - [Witnesses used stores that a restore had left behind, and then stopped the cluster](witnesses-on-stores-left-behind.md)
 - [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 
@@ -329,6 +335,7 @@
 - [A revoked admin was served by directory voters on old disks, while no shard answered](revoked-admin-beside-old-disks.md)
 - [A revoked admin can declare nodes lost at a node that has missed the revocation](revoked-admin-may-rebuild.md)
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
+- [A restore forgot which signing keys were revoked](revoked-key-returns-after-a-restore.md)
 - [A revoked token still got some answers](revoked-token-gets-answers.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [Clients that share a proxy's connection were evicted together](shared-proxy-connection.md)

@@ -43,10 +43,10 @@
 - [Of two twins without replicas, the later one may exit](later-twin-exits.md)
 - [`leader_zone` does nothing while `balancing` is off](leader-zone-misses-shards.md)
 - [Look-ups alone make the cluster split shards, which never merge](look-ups-multiply-shards.md)
-- [After a restore that lost a freeze or a rotation, a frozen owner can spend, or an old issuer mint](lost-order-thaws-an-owner.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [With a million frozen owners, a burst of wide orders stops all payments](many-orders-stop-payments.md)
 - [`move-archive` refuses if a note's ledger ID is damaged in both stores](move-refuses-a-damaged-note.md)
+- [A shard that needs a replica with a slow disk waits until that has written the pages that it missed](needed-replica-waits-for-its-pages.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [An annex from an earlier outage stops a shard for the whole catch-up](old-annex-stops-a-shard.md)
 - [A replica on an old disk may need the archive to catch up](old-disk-needs-the-archive.md)
@@ -66,8 +66,6 @@
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
 - [A full node takes about 10 s to restart](restarts-are-slow.md)
 - [After a restore, a wrong clock can let a wallet's copy take an invoice again](restore-needs-right-clocks.md)
-- [After a restore as root, nodes that run as `tollgate` cannot archive](restored-archive-is-not-writable.md)
-- [A restore forgets which signing keys were revoked](revoked-key-returns-after-a-restore.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
@@ -95,10 +93,10 @@
 - [A replica that gives up its state does not compare the entries that it has not applied](unapplied-entries-are-not-compared.md)
 - [If one shard is far wider than the others, all transfers stall for seconds at a time](unequal-shards-stall-transfers.md)
 - [After an outage, `restore plan --until TIME` keeps payments that were made after TIME](until-keeps-later-payments.md)
+- [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
 - [Release 1.2.0 broke some programs of 1.1.0](upgrades-broke-programs.md)
 - [While a shard is down, requests with `wait_for=now` outlast their `timeout_s`](waits-queue-while-a-shard-is-down.md)
 - [Without the index, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-the-index.md)
 - [After a restore that loses the index's database, its webhooks are gone until the operator copies them](webhooks-need-their-old-token.md)
 - [Shards stop if a witness restarts while another is down](witness-restarts-at-a-bad-time.md)
-- [A write makes a missing store's folder anew](write-remakes-a-missing-store.md)
 - [With S3, one witness whose clock is 15 minutes off keeps the whole cluster from starting](wrong-clock-stops-a-cold-start.md)

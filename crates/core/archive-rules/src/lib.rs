@@ -5,15 +5,19 @@
 //! [`Segment::cut`], insert if absent, and otherwise [`Segment::is_prefix_of`]. `docs/archive.md` has the format.
 
 mod coverage;
+mod doubts;
 mod epoch;
 pub mod names;
 mod opening;
+mod reminder;
 mod sealed_part;
 mod stream;
 
 pub use coverage::{AcceptedId, Coverage, ExpirySpan, expiry};
+pub use doubts::Doubts;
 pub use epoch::{Epoch, EpochCut, Predecessor, Root};
 pub use opening::{Hole, Losses, Opening, OpeningShard};
+pub use reminder::Reminder;
 pub use sealed_part::{Lookup, SealedPart};
 pub use stream::{
     Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Record, Segment, SegmentHeader, Split, StreamCursor,

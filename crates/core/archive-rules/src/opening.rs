@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tollgate_payment::{Expiry, Input, LedgerId, OrderTally, PaymentId, Rotation};
 use tollgate_topology::IdRange;
 
+use crate::Doubts;
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     /// The hash of the plan that the operator approved.
@@ -39,6 +41,9 @@ pub struct Opening {
     /// The orders of all earlier epochs, whose files stay in those.
     #[serde(default, skip_serializing_if = "OrderTally::is_empty")]
     pub orders: OrderTally,
+    /// Those of earlier restores too, unless they were confirmed.
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub doubts: Doubts,
     /// For each stream of the predecessor, a position from which on every record is beyond the cut. Its idle mark says so too,
     /// but an old node that wakes up may replace that. It is empty in an epoch that 1.0.0 began.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

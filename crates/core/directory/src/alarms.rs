@@ -6,7 +6,7 @@ use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED, doubt_a
 use tollgate_topology::{GroupId, Now};
 
 use crate::{
-    Alarm, AlarmKind, CommandError, NodeState, NodeStatus, ShardStatus,
+    Alarm, AlarmKind, CommandError, Doubts, NodeState, NodeStatus, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     giving_up::groups_at_stake,
     room::{Fill, Resource, Rooms, Shortfall},
@@ -31,8 +31,19 @@ pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[Sha
         .chain(reported(cluster))
         .collect();
     alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)).chain(of_room(cluster)));
+    alarms.extend(of_doubts(&cluster.view.doubts));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms
+}
+
+fn of_doubts(doubts: &Doubts) -> Option<Alarm> {
+    (!doubts.is_empty()).then(|| {
+        let message = format!(
+            "the restore may have thawed an owner or reinstated a replaced key, so these are refused: {doubts}. Repeat the orders \
+             and rotations that it lost or undid, and run `tollgate restore confirm`"
+        );
+        Alarm { kind: AlarmKind::RestoreUnconfirmed, node: None, group: None, message }
+    })
 }
 
 /// The alarms that nodes raise themselves, one of each kind. An outage of the archive is the same at every node.

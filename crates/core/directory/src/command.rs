@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
+use tollgate_payment::Asset;
 use tollgate_topology::{ClusterFormat, GroupId, NodeId, Scope};
 
 use crate::{
@@ -60,6 +61,8 @@ pub enum DirectoryCommand {
     EndRevoke([u8; 32]),
     /// A step in freezing or thawing owners. It may be repeated. Since format 27.
     Freeze(OrderStep),
+    /// Ends a restore's [doubts](crate::Doubts) about this asset. It may be repeated. Since format 28, as are doubts.
+    Confirm(Asset),
 }
 
 impl DirectoryCommand {

@@ -75,6 +75,11 @@ pub(crate) fn command(
         DirectoryCommand::Freeze(step) => {
             Vec::from_iter(view.freezes.after(step, &view.rotations)?.map(Fact::Freezes))
         }
+        DirectoryCommand::Confirm(asset) => {
+            let mut doubts = view.doubts.clone();
+            doubts.confirm(*asset);
+            Vec::from_iter((doubts != view.doubts).then_some(Fact::Doubts(doubts)))
+        }
         // The sender may not have heard of the hold. It learns from its view that nothing was raised.
         DirectoryCommand::RaiseFormat(step)
             if view.holds_format() && step.required > view.format.as_opened().required =>

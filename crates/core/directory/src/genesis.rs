@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
-use tollgate_archive_rules::Losses;
+use tollgate_archive_rules::{Doubts, Losses};
 use tollgate_coins::TagKey;
 use tollgate_payment::{Ledger, LedgerId, OrderTally, Rotation};
 use tollgate_topology::{
@@ -68,6 +68,9 @@ pub struct Restored {
     /// Since format 27. The genesis encodes it.
     #[borsh(skip)]
     pub orders: OrderTally,
+    /// Since format 28. The genesis encodes it.
+    #[borsh(skip)]
+    pub doubts: Doubts,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -208,6 +211,7 @@ impl Genesis {
                 finished: self.restored.as_ref().map(|it| it.orders.clone()).unwrap_or_default(),
                 unfinished: Vec::new(),
             },
+            doubts: self.restored.as_ref().map(|it| it.doubts.clone()).unwrap_or_default(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::{OrderTally, Rotation};
 
-use crate::{Genesis, Restored};
+use crate::{Doubts, Genesis, Restored};
 
 /// The first two are the bytes of an `Option<Restored>`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,7 @@ enum Origin {
     Restored(Restored),
     NewWithRotation(Rotation),
     RestoredWithOrders(Restored, OrderTally),
+    RestoredWithDoubts(Restored, OrderTally, Doubts),
 }
 
 /// Takes the fields that come before the origin, in order.
@@ -25,6 +26,9 @@ macro_rules! encode_genesis {
                 $(BorshSerialize::serialize(&self.$field, writer)?;)*
                 let origin = match (self.restored.clone(), self.first_rotation.clone()) {
                     (None, None) => Origin::New,
+                    (Some(restored), None) if !restored.doubts.is_empty() => {
+                        Origin::RestoredWithDoubts(restored.clone(), restored.orders, restored.doubts)
+                    }
                     (Some(restored), None) if restored.orders.is_empty() => Origin::Restored(restored),
                     (Some(restored), None) => Origin::RestoredWithOrders(restored.clone(), restored.orders),
                     (None, Some(rotation)) => Origin::NewWithRotation(rotation),
@@ -53,6 +57,9 @@ macro_rules! encode_genesis {
                     Origin::New => (None, None),
                     Origin::Restored(restored) => (Some(restored), None),
                     Origin::RestoredWithOrders(restored, orders) => (Some(Restored { orders, ..restored }), None),
+                    Origin::RestoredWithDoubts(restored, orders, doubts) => {
+                        (Some(Restored { orders, doubts, ..restored }), None)
+                    }
                     Origin::NewWithRotation(rotation) => (None, Some(rotation)),
                 };
                 Ok(Self { $($field,)* restored, first_rotation, format: u16::deserialize_reader(reader)? })

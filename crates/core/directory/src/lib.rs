@@ -53,6 +53,7 @@ pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, WitnessProcess,
     WitnessStatus, ZoneStatus,
 };
+pub use tollgate_archive_rules::Doubts;
 pub use tollgate_coins::TagKey;
 pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};
 pub use view::View;

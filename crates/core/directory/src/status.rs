@@ -213,6 +213,8 @@ pub enum AlarmKind {
     PeerUnreachable,
     /// A zone lacks the memory or disk to rebuild the replicas of one of its nodes. Since format 27.
     NoRoomForRepair,
+    /// Some assets' payments wait for an admin, since a restore may have given a power back. Since format 28.
+    RestoreUnconfirmed,
 }
 
 impl AlarmKind {

@@ -11,7 +11,7 @@ use tollgate_payment::ArchivedCounts;
 use tollgate_topology::{ClientId, ClusterFormat, Formats, GroupId, NodeId, RangeMap, Route};
 
 use crate::{
-    Credential, Freezes, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses,
+    Credential, Doubts, Freezes, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses,
     client_of,
 };
 
@@ -42,6 +42,9 @@ pub struct View {
     /// Since format 27.
     #[serde(default, skip_serializing_if = "Freezes::is_empty")]
     pub freezes: Freezes,
+    /// Since format 28.
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub doubts: Doubts,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,6 +61,8 @@ pub enum Fact {
     Format(ClusterFormat),
     /// Since format 27.
     Freezes(Freezes),
+    /// Since format 28.
+    Doubts(Doubts),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -71,6 +76,7 @@ pub(crate) enum FactKey {
     Rotations,
     Format,
     Freezes,
+    Doubts,
 }
 
 impl Fact {
@@ -85,6 +91,7 @@ impl Fact {
             Self::Rotations(_) => FactKey::Rotations,
             Self::Format(_) => FactKey::Format,
             Self::Freezes(_) => FactKey::Freezes,
+            Self::Doubts(_) => FactKey::Doubts,
         }
     }
 }
@@ -233,7 +240,7 @@ impl View {
             == (&other.nodes, &other.credentials, &other.settings)
             && (&self.revoked, &self.witnesses, &self.rotations)
                 == (&other.revoked, &other.witnesses, &other.rotations)
-            && (self.format, &self.freezes) == (other.format, &other.freezes)
+            && (self.format, &self.freezes, &self.doubts) == (other.format, &other.freezes, &other.doubts)
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -255,6 +262,7 @@ impl View {
             Fact::Rotations(rotations) => self.rotations = rotations,
             Fact::Format(format) => self.format = format,
             Fact::Freezes(freezes) => self.freezes = freezes,
+            Fact::Doubts(doubts) => self.doubts = doubts,
         }
     }
 
@@ -269,6 +277,7 @@ impl View {
             FactKey::Rotations => Some(Fact::Rotations(self.rotations.clone())),
             FactKey::Format => Some(Fact::Format(self.format)),
             FactKey::Freezes => Some(Fact::Freezes(self.freezes.clone())),
+            FactKey::Doubts => Some(Fact::Doubts(self.doubts.clone())),
         }
     }
 }

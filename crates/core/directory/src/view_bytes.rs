@@ -1,4 +1,5 @@
 //! The encoding of a [`View`]. Format 26 has no freezes, so they follow the upper half of the version, if there are any.
+//! Format 27 has no doubts, so the next bit of that half says that they come last.
 
 use std::fmt;
 use std::io::{Read, Result, Write};
@@ -6,7 +7,9 @@ use std::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::Extended;
 
-use crate::{Freezes, View};
+use crate::{Doubts, Freezes, View};
+
+const HAS_DOUBTS: u32 = 1 << 30;
 
 /// Takes the fields between the version and the freezes, in order.
 macro_rules! encode_view {
@@ -14,9 +17,11 @@ macro_rules! encode_view {
         impl BorshSerialize for View {
             fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
                 let freezes = Some(&self.freezes).filter(|it| !it.is_empty());
-                (self.version as u32, Extended((self.version >> 32) as u32, freezes)).serialize(writer)?;
+                let doubts = Some(&self.doubts).filter(|it| !it.is_empty());
+                let high = (self.version >> 32) as u32 | doubts.map_or(0, |_| HAS_DOUBTS);
+                (self.version as u32, Extended(high, freezes)).serialize(writer)?;
                 $(self.$field.serialize(writer)?;)*
-                Ok(())
+                doubts.map_or(Ok(()), |it| it.serialize(writer))
             }
         }
 
@@ -24,7 +29,9 @@ macro_rules! encode_view {
             fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
                 let (low, Extended(high, freezes)) = <(u32, Extended<Freezes>)>::deserialize_reader(reader)?;
                 $(let $field = BorshDeserialize::deserialize_reader(reader)?;)*
-                Ok(Self { version: u64::from(high) << 32 | u64::from(low), $($field,)* freezes: freezes.unwrap_or_default() })
+                let doubts = if high & HAS_DOUBTS == 0 { Doubts::default() } else { Doubts::deserialize_reader(reader)? };
+                let version = u64::from(high & !HAS_DOUBTS) << 32 | u64::from(low);
+                Ok(Self { version, $($field,)* freezes: freezes.unwrap_or_default(), doubts })
             }
         }
 
@@ -35,6 +42,9 @@ macro_rules! encode_view {
                 text.field("version", &self.version)$(.field(stringify!($field), &self.$field))*;
                 if !self.freezes.is_empty() {
                     text.field("freezes", &self.freezes);
+                }
+                if !self.doubts.is_empty() {
+                    text.field("doubts", &self.doubts);
                 }
                 text.finish()
             }

@@ -222,6 +222,11 @@ impl<H: History> Shard<H> {
         if let Some(proposer) = &mut self.proposer {
             let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
             proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
+            let (accepted, watermark) = (self.state.accepted_count(), self.state.watermark());
+            if let Some((from, until)) = proposer.timekeeper.find_lag(accepted, watermark, clocks) {
+                let ongoing = self.stats.lag.filter(|it| it.1 >= from);
+                self.stats.lag = Some(ongoing.map_or((from, until), |it| (it.0.min(from), it.1.max(until))));
+            }
         }
     }
 

@@ -10,13 +10,15 @@ use tollgate_api::Tag;
 use tollgate_directory::View;
 use tollgate_flow::Refusals;
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Payment, PaymentId, Rejection, RetryReason, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment, Verdict,
     Verifier,
 };
 use tollgate_topology::RangeMap;
 
 use crate::queues::{Admission, StreamBatch, cost};
 use crate::{screen::Screen, spent::SpentCoins, stream::AdmittedStream};
+
+const DOUBTED_RETRY_MS: u32 = 1000;
 
 /// The lanes, as the signature threads see them.
 pub trait LaneQueues: Send {
@@ -102,6 +104,7 @@ impl SignatureChecker {
                 self.screen.hot_slots.note(batch.payments().map(SignedPayment::id));
                 self.spare_closed_shards(&mut batch);
                 batch.drop_forgeries(&mut verifier, forged_share);
+                self.hold_doubted_assets(&mut batch);
                 self.distribute(&mut batch, started);
             };
             // The others' payments go on before a suspect's are even read, and so never wait for those.
@@ -135,6 +138,18 @@ impl SignatureChecker {
             Some(request.deferred(closure.answer))
         });
         *self.admission.meters().refusals.lock() += refusals;
+    }
+
+    /// Refuses the payments that a restore's [doubts](tollgate_directory::Doubts) forbid.
+    fn hold_doubted_assets(&self, batch: &mut Checking) {
+        if self.view.borrow().doubts.is_empty() {
+            return;
+        }
+        let view = self.view.borrow().clone();
+        batch.turn_away(|_, request| {
+            let ClientRequest::Submit(signed) = request else { return None };
+            Some(request.deferred(Retry::new(view.doubts.refusal(signed.payment())?, DOUBTED_RETRY_MS)))
+        });
     }
 
     /// All requests with the same home shard go to the same lane. So each lane builds batches for only some

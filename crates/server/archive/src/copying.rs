@@ -58,7 +58,8 @@ impl<'a> Copier<'a> {
                 }
             }
         }
-        Ok(())
+        let (all, held) = tokio::try_join!(Archive::reminders_in(sources), copy.reminders())?;
+        copy.leave_reminders(Vec::from_iter(&all - &held)).await
     }
 }
 

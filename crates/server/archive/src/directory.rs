@@ -1,4 +1,4 @@
-//! The calls on a directory that cost too much through `object_store`: creating a large file, and those of a look-up.
+//! The reads of a directory that cost too much through `object_store`: those of a look-up.
 //! Listings are here too, since that library's leave out any name whose `stat` fails.
 
 use std::fs::File;
@@ -11,23 +11,9 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::io::{pread, retry_on_intr};
-use tollgate_durable::{Draft, Readers, write_uncached};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::store::Listed;
-
-pub(crate) const LARGE_BYTES: usize = 1 << 20;
-
-/// Durably creates the file and its folders. Returns false if the name is taken.
-pub(crate) fn create(path: &Path, bytes: &[u8]) -> io::Result<bool> {
-    // Listings leave out names that end like this.
-    let draft = Draft::named(&format!("draft#{}", rand::random::<u64>()), path, Readers::Anyone)?;
-    write_uncached(draft.file(), 0, bytes)?;
-    match draft.create() {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-        created => created.map(|()| true),
-    }
-}
 
 /// As much of the range as the file has.
 pub(crate) fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
@@ -88,7 +74,7 @@ fn is_gone(error: &walkdir::Error) -> bool {
     error.io_error().is_some_and(|it| it.kind() == ErrorKind::NotFound)
 }
 
-/// Whether this is a name under which we or `object_store` write a file that is not finished.
+/// Whether this is a name under which we write a file that is not finished.
 fn is_draft(name: &str) -> bool {
     name.split_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok())
 }

@@ -48,6 +48,11 @@ pub(crate) async fn read_manifest(store: &Store, ledger: Option<LedgerId>) -> Re
     }
 }
 
+/// Fails unless the store has this ledger's manifest. It may have been left.
+pub(crate) async fn check_ledger(store: &Store, ledger: LedgerId) -> Result<()> {
+    read_json::<StoredManifest>(store, names::MANIFEST, Some(ledger)).await.map(drop)
+}
+
 impl Archive {
     /// Notes where a node has its stores, so that a copy of this one shows which stores a move leaves.
     pub async fn note_addresses(&self, addresses: &[StoreAddress]) -> Result<()> {

@@ -6,12 +6,15 @@
 use std::time::SystemTime;
 
 use futures::{TryStreamExt, future::try_join_all};
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use tollgate_archive_rules::names;
+use tollgate_payment::LedgerId;
 use tollgate_witness_rules::{Note, Notes, PlannedStores, Record, StoreId};
 
 use crate::archive::{decode_json, encode_json};
-use crate::{Archive, Error, RestoreClaims, Result, Tails, WitnessCopy};
+use crate::moves::check_ledger;
+use crate::{Archive, Error, RestoreClaims, Result, Store, Tails, WitnessCopy};
 
 pub struct Notebook<'a> {
     archive: &'a Archive,
@@ -110,7 +113,7 @@ impl<'a> Notebook<'a> {
         let read = async |stem: String| {
             let name = format!("{folder}/{stem}.json");
             let bytes = store.get(&name).await?.ok_or_else(|| Error::missing(&name))?;
-            decode_json(&name, Some(self.archive.ledger()), &bytes)
+            decode(store, self.archive.ledger(), &name, &bytes).await
         };
         let all = try_join_all(self.stems(&folder, ".json").await?.into_iter().map(read)).await?;
         // It is read last, since it is stored before any note that names it.
@@ -142,7 +145,8 @@ impl Archive {
 
     async fn id_under(&self, stamp: &str) -> Result<Option<StoreId>> {
         let name = id_file(stamp);
-        self.store.get(&name).await?.map(|bytes| decode_json(&name, Some(self.ledger()), &bytes)).transpose()
+        let Some(bytes) = self.store.get(&name).await? else { return Ok(None) };
+        decode(&self.store, self.ledger(), &name, &bytes).await.map(Some)
     }
 
     /// When a node last left a probe, by the store's clock. One that uses the store does so about every 10 s.
@@ -154,6 +158,21 @@ impl Archive {
 
 pub(crate) fn folder(epoch: u32) -> String {
     format!("{}/notes", names::epoch_folder(epoch))
+}
+
+/// No checksum covers the ledger's ID. So another ID is damage, unless the whole store is another ledger's.
+pub(crate) async fn decode<T: DeserializeOwned>(
+    store: &Store,
+    ledger: LedgerId,
+    name: &str,
+    file: &[u8],
+) -> Result<T> {
+    let found = match decode_json(name, Some(ledger), file) {
+        Err(Error::OtherLedger { found, .. }) => found,
+        decoded => return decoded,
+    };
+    check_ledger(store, ledger).await?;
+    Err(Error::damaged(name, format!("it names the ledger {found}")))
 }
 
 fn id_file(stamp: &str) -> String {

@@ -19,6 +19,7 @@ use tollgate_archive_rules::names;
 
 pub(crate) use self::listings::Listed;
 use crate::connections::{Connections, on_new_connections};
+use crate::directory_writes::Target;
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
 use crate::short_calls::ShortCalls;
@@ -60,6 +61,8 @@ pub struct Store {
     limit: Duration,
     delay: Duration,
     pub(crate) directory: Option<PathBuf>,
+    /// See [`Target::holds_archive`].
+    holds_archive: bool,
     /// Set for a directory, each of whose calls takes a blocking thread.
     threads: Option<Arc<Semaphore>>,
     short_calls: Arc<ShortCalls>,
@@ -85,6 +88,7 @@ impl Store {
             limit,
             delay: Duration::ZERO,
             directory: None,
+            holds_archive: false,
             threads: None,
             short_calls: Arc::default(),
             discards_tables: false,
@@ -148,6 +152,11 @@ impl Store {
         Self { suspects_rot: |_| true, ..self }
     }
 
+    /// For a caller that has read its manifest.
+    pub(crate) fn holding_archive(self) -> Self {
+        Self { holds_archive: true, ..self }
+    }
+
     pub fn traffic(&self) -> Traffic {
         *self.traffic.lock()
     }
@@ -172,18 +181,8 @@ impl Store {
             return Ok(true);
         }
         self.count_write(&bytes);
-        let is_created = match &self.directory {
-            Some(root) if bytes.len() > directory::LARGE_BYTES => {
-                let path = root.join(name);
-                let create = self.call(|_| compute(move || directory::create(&path, &bytes)));
-                self.timed_transfer(name, create).await?.map_err(Error::unwritable)?
-            }
-            _ => {
-                let label = label.filter(|_| !self.is_directory()).map(|label| (LABEL, label.to_owned()));
-                let attributes = label.into_iter().collect();
-                self.put(name, bytes, PutOptions { attributes, ..PutMode::Create.into() }).await?
-            }
-        };
+        let attributes = label.map(|label| (LABEL, label.to_owned())).into_iter().collect();
+        let is_created = self.put(name, bytes, PutOptions { attributes, ..PutMode::Create.into() }).await?;
         if !is_created {
             self.sync_name(name).await?;
         }
@@ -253,6 +252,14 @@ impl Store {
     async fn put(&self, name: &str, bytes: Bytes, options: PutOptions) -> Result<bool> {
         let create = options.mode == PutMode::Create;
         let path = Path::from(name);
+        if let Some(root) = self.directory.clone() {
+            let target = Target { root, holds_archive: self.holds_archive };
+            let write = compute(move || match create {
+                true => target.create(path.as_ref(), &bytes),
+                false => target.replace(path.as_ref(), &bytes).map(|()| true),
+            });
+            return self.timed_transfer(name, self.call(|_| write)).await?.map_err(Error::unwritable);
+        }
         let put = self.call(|objects| async move { objects.put_opts(&path, bytes.into(), options).await });
         match self.timed_transfer(name, put).await? {
             Ok(_) => Ok(true),

@@ -30,6 +30,7 @@ mod readers;
 mod readings;
 mod reads;
 mod records;
+mod reminders;
 mod routine;
 mod scrub;
 mod seal;
@@ -69,6 +70,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
     if !archiver.archive.discards() {
         archiver.spawn(verify::run(archiver.clone()));
         archiver.spawn(notes::keep_enrolling(archiver.archive.clone()));
+        archiver.spawn(reminders::run(archiver.clone(), genesis));
         archiver.spawn(scrub::run(archiver.clone()));
         archiver.spawn(export_lag::run(archiver.clone()));
         archiver.spawn(compare::run(archiver.clone()));

@@ -32,18 +32,10 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// It creates the file's folder if need be.
     pub fn new(path: &'a Path, readers: Readers) -> io::Result<Self> {
-        Self::named_by(&mut tempfile::Builder::new(), path, readers)
-    }
-
-    /// Like [`Draft::new`], for a folder whose readers know drafts by their names. It fails if `name` is taken.
-    pub fn named(name: &str, path: &'a Path, readers: Readers) -> io::Result<Self> {
-        Self::named_by(tempfile::Builder::new().prefix(name).rand_bytes(0), path, readers)
-    }
-
-    fn named_by(builder: &mut tempfile::Builder, path: &'a Path, readers: Readers) -> io::Result<Self> {
         create_folder(folder_of(path))?;
-        let file =
-            builder.permissions(Permissions::from_mode(readers as u32)).tempfile_in(folder_of(path))?;
+        let file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(readers as u32))
+            .tempfile_in(folder_of(path))?;
         Ok(Self { file, path })
     }
 

@@ -20,7 +20,7 @@ use crate::routes::{JsonParam, Param, Result, ThisNode, give, param, read, refus
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-type QueryParam<T> = std::result::Result<Query<T>, QueryRejection>;
+pub(crate) type QueryParam<T> = std::result::Result<Query<T>, QueryRejection>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,7 +33,7 @@ pub struct Patience {
 #[serde(deny_unknown_fields)]
 pub struct InAsset {
     #[serde(default)]
-    asset: Asset,
+    pub asset: Asset,
 }
 
 pub async fn summary(node: ThisNode) -> Json<FreezeSummary> {
@@ -144,7 +144,7 @@ pub async fn owner(
     Ok(Json(OwnerState { is_frozen: node.lanes.is_frozen(owner, asset).await.ok_or_else(silent)? }))
 }
 
-fn query<T>(query: QueryParam<T>) -> Result<T> {
+pub(crate) fn query<T>(query: QueryParam<T>) -> Result<T> {
     query.map(|Query(it)| it).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 

@@ -10,6 +10,7 @@ mod chart;
 mod coalesce;
 mod console;
 mod current_view;
+mod doubts;
 mod format;
 mod freezes;
 mod guards;

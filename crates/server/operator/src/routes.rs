@@ -55,6 +55,7 @@ pub fn routes() -> Router<Arc<Operator>> {
         .route("/console/chart", crate::chart::route());
     let by_the_view = Router::new()
         .route("/v1/admin/upgrade", post(raise_format))
+        .route("/v1/admin/doubts", get(crate::doubts::list).delete(crate::doubts::confirm))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))

@@ -1,5 +1,6 @@
 //! `tollgate restore`: plans the way back from a disaster, and founds the new cluster.
 
+mod confirm;
 mod found;
 mod owed;
 mod plan;
@@ -24,6 +25,7 @@ const EXAMPLES: &str = "Examples:
   tollgate restore salvage --config node.toml             # on each machine whose disk survives
   tollgate restore plan --admin-dir old/admin             # again, with what they had
   tollgate restore found --approve HASH --from cluster.toml --out new
+  tollgate restore confirm --all                          # if the plan has a line `held`
   tollgate restore owed > owed.csv                        # once the lost payments have expired
 
 docs/upgrade-and-restore.md has every step.";
@@ -37,6 +39,7 @@ pub enum RestoreCommand {
     Plan(plan::Args),
     Salvage(salvage::Args),
     Found(found::Args),
+    Confirm(confirm::Args),
     Owed(owed::Args),
 }
 
@@ -85,6 +88,7 @@ pub async fn run(command: RestoreCommand) -> Result<()> {
             RestoreCommand::Plan(args) => plan::run(args).await,
             RestoreCommand::Salvage(args) => salvage::run(args).await,
             RestoreCommand::Found(args) => found::run(args).await,
+            RestoreCommand::Confirm(args) => confirm::run(args).await,
             RestoreCommand::Owed(args) => owed::run(args).await,
         }
     };

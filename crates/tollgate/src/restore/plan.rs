@@ -40,13 +40,17 @@ pub struct Args {
     /// Plan a rehearsal, which leaves the cluster running and only reads its archive
     #[arg(long, conflicts_with_all = ["retire", "old_cluster_is_stopped"])]
     drill: bool,
-    /// Drop every payment with a later timestamp, such as 2027-01-31T09:00:00Z. Take it from the feed, and not from a clock
+    /// Drop every payment with a later timestamp, such as 2027-01-31T09:00:00Z. It is best taken from the feed
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     until: Option<u64>,
-    /// Go on although every store has lost a rotation. The issuer that it replaced can then mint again
+    /// Go by timestamps even if they were behind the clocks at that time. Give it if the time is from the feed
+    #[arg(long, requires = "until")]
+    by_timestamp: bool,
+    /// Go on although every store has lost a rotation. Nothing is then minted until `restore confirm`
     #[arg(long)]
     without_lost_rotation: bool,
-    /// Go on although every store has lost an order that froze or thawed owners. It then has no effect
+    /// Go on although every store has lost an order that froze or thawed owners. No asset that can be frozen is then spent
+    /// until `restore confirm`
     #[arg(long)]
     without_lost_orders: bool,
     /// The store of a `tollgate follow`, as one more source of payments. It may be repeated
@@ -90,6 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
         let choice = Choice {
             issuer,
             until: args.until,
+            is_by_timestamp: args.by_timestamp,
             does_without_rotation: args.without_lost_rotation,
             does_without_orders: args.without_lost_orders,
             max_lifetime,
@@ -173,8 +178,7 @@ fn report(plan: &Plan, until: Option<u64>) {
     println!("{plan}");
     if let Some(until) = until {
         println!(
-            "Every payment with a timestamp up to {until} is kept. Timestamps are early after an outage, so some may have \
-             been made later by the clock. Check that the first payment to drop has a later one in the feed."
+            "Every payment with a timestamp up to {until} is kept. Check that the first payment to drop has a later one in the feed."
         );
     }
 }

@@ -15,7 +15,7 @@ use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, FormatRaise,
+    Abandoned, AddWitness, Alarm, Audit, Authorities, ClusterStatus, CredentialInfo, Doubts, FormatRaise,
     FreezeSummary, Issued, Issuers, NodeStats, RaiseSchedule, Removed, RollCall, Settings, Signer,
     WitnessList,
 };
@@ -224,6 +224,16 @@ impl Admin {
     pub async fn is_frozen(&self, owner: PublicKey, asset: Asset) -> Result<bool, Error> {
         let path = format!("/v1/admin/freezes/owners/{owner}?asset={asset}");
         self.fetch(self.request(Method::GET, &path)).await.map(|it: OwnerState| it.is_frozen)
+    }
+
+    /// The assets that wait for an admin since a restore.
+    pub async fn doubts(&self) -> Result<Doubts, Error> {
+        self.fetch(self.request(Method::GET, "/v1/admin/doubts")).await
+    }
+
+    /// Every node learns of it within about a second. It may be repeated.
+    pub async fn confirm(&self, asset: Asset) -> Result<(), Error> {
+        self.act(self.request(Method::DELETE, &format!("/v1/admin/doubts?asset={asset}"))).await
     }
 
     /// Starts to empty the node with this name or ID.

@@ -12,7 +12,7 @@ pub use tollgate_admin_api::{
     Signer, Statement, WitnessList,
 };
 pub use tollgate_directory::{
-    Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
-    WitnessLifecycle, WitnessProcess, WitnessStatus, ZoneStatus,
+    Alarm, AlarmKind, ClusterStatus, Doubts, MoveStatus, NodeState, NodeStatus, Settings, ShardStatus,
+    TrafficStatus, WitnessLifecycle, WitnessProcess, WitnessStatus, ZoneStatus,
 };
 pub use tollgate_topology::Scope;

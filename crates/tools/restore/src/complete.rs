@@ -85,6 +85,7 @@ async fn plan_without_witnesses(
     let choice = Choice {
         issuer,
         until: None,
+        is_by_timestamp: false,
         does_without_rotation: false,
         does_without_orders: false,
         max_lifetime: Duration::ZERO,

@@ -48,7 +48,9 @@ impl Plan {
             drill: self.drill_ledger(),
             rotations: self.rotations.clone(),
             orders: self.orders.clone(),
+            doubts: self.doubts.clone(),
         });
+        genesis.revoked.extend(old.revoked());
         (genesis.epoch, genesis.seal_period_s) = (self.epoch + 1, old.period_seconds());
     }
 
@@ -122,6 +124,7 @@ impl<'a> Founding<'a> {
             cover_signature: None,
             rotations: plan.rotations.clone(),
             orders: plan.orders.clone(),
+            doubts: plan.doubts.clone(),
             drill: plan.drill_ledger(),
             shards,
             old_ends: plan.archived_ends.clone(),

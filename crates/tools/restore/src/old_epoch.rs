@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::sync::{Mutex, OnceCell};
 use tollgate_archive::{
-    Accepted, Archive, ArchiveLimits, Finding, Segment, Store, StreamCursor, Tail, Tails,
+    Accepted, Archive, ArchiveLimits, Finding, Reminder, Segment, Store, StreamCursor, Tail, Tails,
 };
 use tollgate_export::{
     Crew, Error as ExportError, IdWindow, Limits, Outline, Source, StreamEnd, Traces, Worker,
@@ -27,6 +27,7 @@ pub struct OldEpoch {
     pub(crate) followers: Vec<Tails>,
     /// Its cluster was started from a backup. So no mark and no watermark proves that a payment was never accepted.
     pub(crate) went_back: bool,
+    pub(crate) reminders: BTreeSet<Reminder>,
     /// How many processes read it, with this one.
     workers: usize,
     crew: OnceCell<Crew>,
@@ -63,9 +64,21 @@ impl OldEpoch {
             );
             archives.push(archive);
         }
-        let went_back = source.went_back().await?;
+        let (went_back, reminders) = (source.went_back().await?, Archive::reminders_in(&archives).await?);
         let (followers, crew, outline, search) = Default::default();
-        Ok(Self { names, stores, archives, source, followers, went_back, workers: 1, crew, outline, search })
+        Ok(Self {
+            names,
+            stores,
+            archives,
+            source,
+            followers,
+            went_back,
+            reminders,
+            workers: 1,
+            crew,
+            outline,
+            search,
+        })
     }
 
     /// Shares the reading with the exporter's workers from 1 to one below `workers`.

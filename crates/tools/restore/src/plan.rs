@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tollgate_archive::{Hole, StreamCursor, names};
+use tollgate_archive::{Doubts, Hole, StreamCursor, names};
 use tollgate_export::{Gap, IdWindow, LastIssuer, StreamEnd, Traces, show_time};
 use tollgate_payment::{
     ArchivedCounts, Asset, Expiry, Input, Ledger, OrderTally, PaymentId, PublicKey, Rotation,
@@ -30,6 +30,8 @@ pub struct Choice {
     pub issuer: PublicKey,
     /// Keep no payment with a later timestamp.
     pub until: Option<u64>,
+    /// That is not a clock's time, so it does not matter whether timestamps were early.
+    pub is_by_timestamp: bool,
     /// Go on although a payment or a witness shows that a rotation is lost.
     pub does_without_rotation: bool,
     /// Go on although an order that freezes or thaws is lost.
@@ -88,6 +90,8 @@ pub struct Plan {
     /// So are all the orders that freeze and thaw.
     #[serde(default, skip_serializing_if = "OrderTally::is_empty")]
     pub(crate) orders: OrderTally,
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub(crate) doubts: Doubts,
     /// The position at which each archived stream ends.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) archived_ends: BTreeMap<u32, u64>,
@@ -129,6 +133,9 @@ impl Plan {
         let (traces, marks) = (old.traces().await?, testimony.marked());
         let complete = old.complete_until(choice.issuer, old_cluster, scratch).await?;
         let cut = choose_cut(old, complete, choice.until)?;
+        if cut < complete && !choice.is_by_timestamp {
+            old.check_timely(cut)?;
+        }
 
         let (mut count, mut latest, mut longest) = (0, cut, 0);
         let is_candidate = |it: &tollgate_archive::Accepted| {
@@ -163,7 +170,8 @@ impl Plan {
         if let Some((number, file)) = orders.missing.first().filter(|_| !choice.does_without_orders) {
             bail!(
                 "order {number}, which froze or thawed owners, is lost: no store has {file}. Put that file back from a copy \
-                 of the archive. Otherwise give --without-lost-orders, and have the freeze authority give such orders again"
+                 of the archive. Otherwise give --without-lost-orders, and have the freeze authority give such orders again \
+                 before `restore confirm`"
             );
         }
         let times = times.chain(orders.records.iter().filter_map(|it| Some(it.span?.until_us)));
@@ -196,6 +204,7 @@ impl Plan {
             undone: Vec::new(),
             rotations,
             orders: orders.tally(),
+            doubts: Doubts::default(),
             archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
             unproved: NonZeroU64::new(unproved),
             annexed: None,
@@ -204,9 +213,14 @@ impl Plan {
             went_back: old.went_back,
         };
         plan.unfinished = old.unfinished(&plan.lacking(open), old_cluster).await?;
+        let used =
+            Vec::from_iter(totals.supply().iter().map(|it| it.0).chain(plan.orders.last.keys().copied()));
+        let rotations_checked = plan
+            .check_rotations(witnessed.rotations, totals.last_issuer, &survivors)
+            .and_then(|()| Ok(old.source.check_orders(&orders, &plan.rotations)?));
+        let lacks_rotation = rotations_checked.is_err();
         if !choice.does_without_rotation {
-            plan.check_rotations(witnessed.rotations, totals.last_issuer, &survivors)?;
-            old.source.check_orders(&orders, &plan.rotations)?;
+            rotations_checked?;
         }
         let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
             Stream { missing: Some(0), .. } => u64::MAX,
@@ -231,6 +245,7 @@ impl Plan {
             let opened = Expiry(Timestamp(old.opened_at()).seconds().try_into()?);
             plan.holes.iter_mut().for_each(|hole| hole.first_expiry = opened);
         }
+        plan.doubts = plan.find_doubts(old, &orders, lacks_rotation, used.into_iter());
         Ok(plan)
     }
 
@@ -246,8 +261,8 @@ impl Plan {
         };
         bail!(
             "a rotation is lost: {trace}, but no store has {}. Put that file back from a copy of \
-             the archive. Otherwise give --without-lost-rotation, after which the keys that it replaced count again, \
-             or the asset that it registered can be registered by {} anew",
+             the archive. Otherwise give --without-lost-rotation, and submit it again before `restore confirm`. An asset \
+             that it registered can be registered by {} anew",
             names::rotation(self.epoch, self.rotations.len() as u32 + 1),
             self.issuer()
         )

@@ -55,6 +55,9 @@ impl fmt::Display for Plan {
                 "owed      at most {amount} to {owners} owners, which `tollgate restore owed` lists later"
             )?;
         }
+        if !self.doubts.is_empty() {
+            writeln!(f, "held      until `tollgate restore confirm`: {}", self.doubts)?;
+        }
         if self.went_back {
             writeln!(
                 f,

@@ -31,7 +31,7 @@ use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClientId, IdRange, Now, timeouts};
+use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
 
 use self::arrivals::Arrivals;
 use self::backlog::Backlog;
@@ -95,6 +95,8 @@ pub struct ShardStats {
     pub spool: SpoolStats,
     /// Some record has waited in the spool for at least this long.
     pub archive_lag: Duration,
+    /// The latest span of times in which this replica, as the leader, accepted payments with timestamps well behind the clocks.
+    pub lag: Option<(Timestamp, Timestamp)>,
 }
 
 #[derive(Clone)]

@@ -93,6 +93,10 @@ impl<H> ShardState<H> {
         self.totals.time.ledger_time
     }
 
+    pub(crate) fn accepted_count(&self) -> u64 {
+        self.totals.accepted
+    }
+
     /// Neither this shard nor one that later splits from it will accept another payment at or below this.
     pub fn watermark(&self) -> Timestamp {
         self.totals.time.watermark

@@ -158,7 +158,7 @@ impl Mirror {
     }
 
     /// The outcome of a call, unless it may have gone to another store than the confirmed one.
-    async fn call<'a, T, F>(&'a self, call: impl FnOnce(&'a Archive) -> F) -> Result<T>
+    pub async fn call<'a, T, F>(&'a self, call: impl FnOnce(&'a Archive) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {

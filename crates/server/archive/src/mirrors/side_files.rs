@@ -13,7 +13,6 @@ use tollgate_payment::LedgerId;
 use tollgate_witness_rules::Record;
 
 use super::{Comparison, Mirrors};
-use crate::archive::decode_json;
 use crate::{Archive, Error, IdleMark, Result, Store, frame, notes, restores, upgrade, witness_copy};
 
 /// An idle mark comes with its watermark.
@@ -187,7 +186,7 @@ pub(crate) async fn side_file(
     } else if name.ends_with(".disk") {
         frame::decode::<u64>(name, ledger, &file)?;
     } else if name.starts_with(&(notes::folder(present) + "/")) && name.ends_with(".json") {
-        decode_json::<IgnoredAny>(name, Some(ledger), &file)?;
+        notes::decode::<IgnoredAny>(store, ledger, name, &file).await?;
     } else if name.starts_with(&(witness_copy::folder(present) + "/"))
         && names::parse_witness_copy(name).is_some()
     {

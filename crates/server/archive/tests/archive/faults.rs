@@ -120,6 +120,23 @@ async fn no_changed_byte_and_no_truncation_changes_an_answer() {
 }
 
 #[tokio::test]
+async fn a_note_that_names_another_ledger_is_damaged() {
+    let (old, new) = (TestArchive::directory().await, TestArchive::directory().await);
+    let name = "epochs/000000/notes/a.json";
+    for site in [&old, &new] {
+        let manifest = fs::read_to_string(site.root.join(names::MANIFEST)).unwrap();
+        fs::create_dir(site.root.join(name).parent().unwrap()).unwrap();
+        fs::write(site.root.join(name), manifest.replacen("0707", "0706", 1)).unwrap();
+    }
+    let open = async |site: &TestArchive| MovingStore::open(site.store.clone()).await.unwrap().unwrap();
+    let lacking = open(&old).await.file_lacking_in(&[open(&new).await], CopyCheck::Contents).await;
+    assert_eq!(lacking.unwrap(), None);
+    let archive = new.open().await;
+    let read = Notebook::open(&archive, "new".into(), 0).await.unwrap().read().await;
+    assert!(matches!(read, Err(Error::Damaged { .. })));
+}
+
+#[tokio::test]
 async fn a_directory_that_takes_no_files_is_unwritable() {
     let site = TestArchive::directory().await;
     // Block the path with a file, since permissions would not stop a test that runs as root.

@@ -1,5 +1,6 @@
 //! The archive against a directory and against a real S3 server.
 
+mod directories;
 mod duckdb;
 mod ended_epochs;
 mod faults;

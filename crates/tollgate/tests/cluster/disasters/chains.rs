@@ -125,7 +125,10 @@ impl Chain {
         let kind = *["archived", "until", "salvaged"].choose(&mut self.random).unwrap();
         println!("a restore: {kind}");
         if kind == "until" {
-            flags += &format!(" --until {}", show_time(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64));
+            flags += &format!(
+                " --by-timestamp --until {}",
+                show_time(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64)
+            );
         }
         if kind != "salvaged" {
             wait_until_archived(&self.stores).await;

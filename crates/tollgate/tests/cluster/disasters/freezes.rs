@@ -13,14 +13,14 @@ use super::*;
 use crate::access::code;
 use crate::support::new_key;
 
-const AUTHORITY: u8 = 7;
+pub const AUTHORITY: u8 = 7;
 
-fn address(who: u8) -> Address {
+pub fn address(who: u8) -> Address {
     Address(key(who).public())
 }
 
 /// Its founding asset has an authority that may seize.
-async fn start_freezable(nodes: usize) -> TestCluster {
+pub async fn start_freezable(nodes: usize) -> TestCluster {
     let init = ["init", "--freeze-authority", &address(AUTHORITY).to_string(), "--may-seize"];
     let cluster = TestCluster::start_by(&init, 4, spec(nodes)).await;
     let is_archived = async || (!cluster.admin(0).issuers().await.ok()?.is_unfinished).then_some(());
@@ -29,17 +29,17 @@ async fn start_freezable(nodes: usize) -> TestCluster {
 }
 
 /// Runs a command with this key.
-fn by(who: u8, cluster: &TestCluster, words: &str) -> Result<String, String> {
+pub fn by(who: u8, cluster: &TestCluster, words: &str) -> Result<String, String> {
     fs::write(cluster.local.dir().join("it.key"), hex::encode([who; 32])).unwrap();
     run(cluster, &format!("{words} --key it.key"), &[])
 }
 
 /// A command may be told that a node is not ready, and may be repeated.
-async fn ask(cluster: &TestCluster, words: &str) -> String {
+pub async fn ask(cluster: &TestCluster, words: &str) -> String {
     eventually(words, async || run(cluster, words, &[]).ok()).await
 }
 
-async fn assert_frozen(cluster: &TestCluster, payment: &SignedPayment) {
+pub async fn assert_frozen(cluster: &TestCluster, payment: &SignedPayment) {
     let client = cluster.via(0).with_deadline(Duration::from_secs(2));
     let refusal = async || {
         Some(client.submit(payment).await.unwrap_err().to_string())
@@ -85,7 +85,7 @@ async fn a_freeze_holds_in_a_drill_and_after_going_back_in_time() {
     let of_drill = eventually("the drill's order", async || drill.admin(0).order(2).await.ok()).await;
     assert_eq!(code(old.admin(0).give_order(&of_drill.signed).await), "bad_signature");
 
-    let next = going_back::found_the_next(&mut old, &format!("--retire --until {before}"));
+    let next = going_back::found_the_next(&mut old, &format!("--retire --by-timestamp --until {before}"));
     let new = start(next, &old.issuer, &old.alice).await;
     assert_frozen(&new, &stopped).await;
     assert_says(

@@ -129,7 +129,7 @@ async fn a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond
     mint_to(&old, &old.alice, 30).await;
     wait_until_archived(&old.local.archive_dirs()).await;
 
-    let local = found_the_next(&mut old, &format!("--retire --until {cut}"));
+    let local = found_the_next(&mut old, &format!("--retire --by-timestamp --until {cut}"));
     let new = start(local, &old.issuer, &old.alice).await;
     let third = mint_to(&new, &new.alice, 30).await;
     let (mut whole, mut resumed) = (new.reader(FeedCursor::default()), new.reader(before_cut));

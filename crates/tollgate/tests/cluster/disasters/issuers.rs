@@ -67,7 +67,7 @@ async fn a_rotation_holds_for_imports_and_drills_and_after_going_back_in_time() 
 
     old.local.kill_all();
     fs::remove_dir_all(stores[0].join("epochs/000000/issuers")).unwrap();
-    let next = going_back::found_the_next(&mut old, &format!("--retire --until {before}"));
+    let next = going_back::found_the_next(&mut old, &format!("--retire --by-timestamp --until {before}"));
     let new = start(next, &old.issuer, &old.alice).await;
     assert_eq!(new.audit().await.minted, 3);
     let output = tollgate_payment::Output::new(coin.owner, coin.amount);

@@ -160,8 +160,10 @@ async fn what_has_expired_stays_so_after_a_restore_to_an_earlier_time() {
     eventually("the expiry", has_expired).await;
     wait_until_archived(&stores).await;
 
-    let plan =
-        Plan::make(old.local.dir(), &format!("--retire --archive archive --until {}", timestamp_us - 1));
+    let plan = Plan::make(
+        old.local.dir(),
+        &format!("--retire --archive archive --by-timestamp --until {}", timestamp_us - 1),
+    );
     old.local.cut_power();
     let mirror = old.local.dir().join("new-mirror");
     let local = plan.found(spec(1), &["--archive-mirror", mirror.to_str().unwrap()]).unwrap();

@@ -24,7 +24,7 @@ async fn a_dropped_payment_that_its_shard_had_forgotten_is_maybe_lost() {
     eventually("the horizon", async || is_forgotten().await.then_some(())).await;
     wait_until_archived(&old.local.archive_dirs()).await;
 
-    let plan = Plan::make(old.local.dir(), &format!("--retire --until {}", timestamp_us - 1));
+    let plan = Plan::make(old.local.dir(), &format!("--retire --by-timestamp --until {}", timestamp_us - 1));
     old.local.cut_power();
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(new.via(0).status(dropped).await.unwrap(), PaymentState::MaybeLost { for_good: true });

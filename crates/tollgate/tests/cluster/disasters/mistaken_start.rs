@@ -141,7 +141,7 @@ async fn the_feed_gives_the_payments_below_a_backups_watermarks_before_and_after
 
     old.local.kill_all();
     idle_marks.iter().for_each(|(bytes, mark)| std::fs::write(mark, bytes).unwrap());
-    let local = going_back::found_the_next(&mut old, &format!("--retire --until {cut}"));
+    let local = going_back::found_the_next(&mut old, &format!("--retire --by-timestamp --until {cut}"));
     let new = start(local, &old.issuer, &old.alice).await;
     let after = read_to_now(&mut new.reader(FeedCursor::default())).await;
     for read in [after, before] {

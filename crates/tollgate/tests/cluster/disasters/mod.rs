@@ -15,6 +15,7 @@ mod mishaps;
 mod mistaken_start;
 mod old_archives;
 mod one_history;
+mod powers;
 mod recovery_owner;
 mod stores;
 mod transfers;
