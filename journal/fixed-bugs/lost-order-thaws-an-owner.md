@@ -18,3 +18,5 @@ The flags only skipped a check, and nothing carried the doubt into the new clust
 ## The fix
 
 The plan works out which assets are in doubt, and the new cluster refuses what the lost power could allow until `restore confirm`. [The decision](../decisions/doubts-and-reminders.md) has the rules.
+
+The scenario `freeze` kills its cluster under load just after a thaw, and so now confirms the asset. It waits until no node has a doubt, so that its frozen owners are still refused by the shards.

@@ -58,6 +58,16 @@ impl Operator {
         self.ask_until_final(async |admin| admin.begin_order(order).await).await.context("beginning an order")
     }
 
+    /// Returns once no node holds the asset's payments for a restore's doubts.
+    pub async fn confirm(&self, asset: tollgate_payment::Asset) -> Result<()> {
+        self.ask_until_final(async |admin| admin.confirm(asset).await).await.context("confirming")?;
+        for node in &self.nodes {
+            let doubts = Self { nodes: vec![node.clone()] }.ask_until_final(Admin::doubts).await?;
+            anyhow::ensure!(doubts.is_empty(), "these are still refused: {doubts}");
+        }
+        Ok(())
+    }
+
     pub async fn register_own(
         &self,
         issuer: &tollgate_payment::Issuer,

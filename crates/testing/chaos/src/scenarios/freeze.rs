@@ -97,6 +97,8 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.end_cluster();
     frozen.push(last);
     let new = restore(&harness.cluster).await?;
+    // The load's last payments are lost, and the restore cannot know that no seizure was among them.
+    Operator::new(&endpoints_of(&new)?)?.confirm(asset).await?;
     let client = client_of(&new)?;
     submit_all(&client, &thawed.stopped).await.context("an owner that was thawed before the restore")?;
     check_stopped(&new, &frozen).await.context("after the restore")?;
