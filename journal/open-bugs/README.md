@@ -45,8 +45,6 @@
 - [Look-ups alone make the cluster split shards, which never merge](look-ups-multiply-shards.md)
 - [Hundreds of different receivers that hang delay a sound one's webhooks](many-dead-receivers.md)
 - [With a million frozen owners, a burst of wide orders stops all payments](many-orders-stop-payments.md)
-- [`move-archive` refuses if a note's ledger ID is damaged in both stores](move-refuses-a-damaged-note.md)
-- [A shard that needs a replica with a slow disk waits until that has written the pages that it missed](needed-replica-waits-for-its-pages.md)
 - [Putting the newest disks back stops the sound shards](newest-disks-after-a-backup.md)
 - [An annex from an earlier outage stops a shard for the whole catch-up](old-annex-stops-a-shard.md)
 - [A replica on an old disk may need the archive to catch up](old-disk-needs-the-archive.md)
@@ -92,8 +90,6 @@
 - [After a long outage, transfers, balances and the wallet can stop until ledger time has caught up](transfers-stop-after-an-outage.md)
 - [A replica that gives up its state does not compare the entries that it has not applied](unapplied-entries-are-not-compared.md)
 - [If one shard is far wider than the others, all transfers stall for seconds at a time](unequal-shards-stall-transfers.md)
-- [After an outage, `restore plan --until TIME` keeps payments that were made after TIME](until-keeps-later-payments.md)
-- [A witness never replaces a copy of its marks that a store cannot read](unreadable-copy-of-marks.md)
 - [Release 1.2.0 broke some programs of 1.1.0](upgrades-broke-programs.md)
 - [While a shard is down, requests with `wait_for=now` outlast their `timeout_s`](waits-queue-while-a-shard-is-down.md)
 - [Without the index, a wallet receives nothing, refunds nothing, and at first pays no request](wallet-needs-the-index.md)
