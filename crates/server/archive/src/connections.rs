@@ -166,7 +166,8 @@ mod tests {
         }
         let began = Instant::now();
         for _ in 0..3 {
-            let read = store.with_second_request(|| store.get("file")).await;
+            let read =
+                store.with_second_request(crate::store::SECOND_REQUEST_AFTER, || store.get("file")).await;
             let took = began.elapsed();
             assert!(took < Duration::from_millis(500), "the store would count as out after {took:?}");
             assert_eq!(read.unwrap(), None);

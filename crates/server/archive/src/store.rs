@@ -194,21 +194,13 @@ impl Store {
             Traffic { writes: 1, written_bytes: bytes.len() as u64, ..Traffic::default() };
     }
 
-    /// A request can hang on a connection that has broken silently, while the store works. So a second one is made beside a late
-    /// one, and is replaced whenever it is late itself. The first is kept, since the store may just be slow. Over HTTP, a third
+    /// A request can hang on a connection that has broken silently, while the store works. So a second one is made after
+    /// `patience`, and is replaced whenever it is as late itself. The first is kept, since the store may just be slow. Over HTTP, a third
     /// is made like the second but on a [new connection](crate::connections), since all idle ones may have broken.
     ///
     /// The request must be harmless if it is repeated, or takes effect late. A directory gets no second one, which would wait for
     /// the same mount and keep another thread.
-    pub(crate) async fn with_second_request<T, F>(&self, request: impl Fn() -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        self.with_second_request_after(SECOND_REQUEST_AFTER, request).await
-    }
-
-    /// Like [`Self::with_second_request`], for a request that is late only after `patience`.
-    pub(crate) async fn with_second_request_after<T, F>(
+    pub(crate) async fn with_second_request<T, F>(
         &self,
         patience: Duration,
         request: impl Fn() -> F,
@@ -612,7 +604,9 @@ mod tests {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_all().max_blocking_threads(64).build().unwrap();
         let read = runtime.block_on(async {
-            let reads = join_all((0..16).map(|_| store.with_second_request(|| store.get("file"))));
+            let reads = join_all(
+                (0..16).map(|_| store.with_second_request(SECOND_REQUEST_AFTER, || store.get("file"))),
+            );
             _ = timeout(Duration::from_secs(2), reads).await;
             directory.get("file").await
         });

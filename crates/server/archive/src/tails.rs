@@ -93,7 +93,7 @@ impl Tails {
     /// The write may take effect twice, or late.
     async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
         let patience = SECOND_WRITE_AFTER * (1 + bytes.len() / BYTES_PER_WAIT) as u32;
-        self.store.with_second_request_after(patience, || self.store.replace(name, bytes.clone())).await
+        self.store.with_second_request(patience, || self.store.replace(name, bytes.clone())).await
     }
 
     /// The name of each file, with its time.

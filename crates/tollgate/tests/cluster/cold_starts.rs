@@ -271,7 +271,7 @@ async fn a_shard_that_comes_back_late_need_not_read_what_the_others_have_accepte
 
 /// The validators are the newest nodes, and so the readers.
 fn with_readers() -> Spec {
-    Spec { validators: 2, ..spec(&[]) }
+    Spec { validators: 2, ..spec(&[("log_level", "info,tollgate_archiver::readings=debug")]) }
 }
 
 #[tokio::test]
@@ -284,12 +284,10 @@ async fn leaders_list_only_their_own_streams_after_a_power_cut() {
     cluster.local.cut_power();
     cluster.start_nodes_and_then_witnesses().await;
     cluster.assert_spendable(&coins).await;
-    let mut listings = 0.0;
-    for node in ALL {
-        listings += cluster.archive_metric(node, "requests", "list").await;
-    }
-    // Each look at a stream takes two listings in each store. Three nodes that looked at all of them would make 12 for each shard.
-    assert!(listings < 12.0 * shards.len() as f64, "{listings} listings");
+    // The metric of listings would also count those of seals, which may come at any time.
+    let logs = cluster.local.nodes().iter().map(|it| fs::read_to_string(it.log_path()).unwrap());
+    let readings = Vec::from_iter(logs.map(|log| log.matches("read the ends of store").count()));
+    assert!(readings[..3] == [0; 3] && readings[3..].iter().sum::<usize>() >= 2, "{readings:?}");
 }
 
 #[tokio::test]

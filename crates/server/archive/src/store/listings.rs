@@ -3,7 +3,7 @@
 //! A store may list in any order. Most buckets happen to sort, so names are shuffled here, and no caller can come to rely on it.
 
 use std::io;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -15,6 +15,8 @@ use crate::{Error, Result, Store, archive::compute, directory};
 /// As many names as S3 gives in one response.
 const LISTING_PAGE: usize = 1000;
 const FOLDERS_AT_ONCE: usize = 16;
+/// Every process lists a few folders when it starts. After a power cut that makes listings slow, and second ones would keep them so.
+const SECOND_LISTING_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Listed {
     pub name: String,
@@ -46,7 +48,8 @@ impl Store {
     /// directory's files, and so includes the half written. One that is created or deleted meanwhile may be left out.
     pub(crate) async fn list_at_once(&self, folder: &str) -> Result<Vec<String>> {
         let Some(root) = &self.directory else {
-            let names = self.with_second_request(|| self.list(folder)).await?;
+            let patience = SECOND_LISTING_AFTER.max(2 * self.latency());
+            let names = self.with_second_request(patience, || self.list(folder)).await?;
             return Ok(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.1.into())).collect());
         };
         let path = root.join(folder);

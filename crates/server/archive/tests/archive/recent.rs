@@ -140,3 +140,12 @@ async fn no_damaged_byte_hides_a_spend_or_passes_a_check_of_the_whole_segment() 
         assert!(archive.segment_at(&start).await.is_err(), "byte {byte}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_starts_does_not_repeat_a_slow_listing_many_times() {
+    for (seconds, most) in [(2, 1), (7, 3)] {
+        let store = crate::memory::in_memory().with_delay(Duration::from_secs(seconds));
+        assert_eq!(WitnessCopy::read_all(&store, LEDGER, 0).await.unwrap(), []);
+        assert!(store.traffic().listings <= most, "{:?}", store.traffic());
+    }
+}
