@@ -120,6 +120,7 @@
 - [Notes in the stores keep a ledger to one history](notes-in-the-stores.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [A restore whose stores answer slowly](restore-at-scale.md)
+- [A restore that counts once, and does not swamp its stores](restore-counts-once.md)
 - [The restore: one way back from a disaster](restore.md)
 - [Salvage and the follower](salvage.md)
 - [Looking elsewhere for three mistakes of the backups](same-mistakes-in-backups.md)

@@ -36,6 +36,8 @@ Beats would let the command begin with the dead workers' shares, which saves up 
 
 ## What is left
 
+[Later work](restore-counts-once.md) has taken up some of this.
+
 - Without an export, the archive is read six times: for the spends, for each command's count, and by three replicas. Payments beyond the cut can add a seventh, to find their parents. `found` could take the plan's count, but its own is what proves that the nodes can still load.
 - The command reads the head of every segment since the last export, twice, and holds the payments beyond the cut in memory.
 - A node that loads is silent, and the others begin to repair it after `grace_s`. The manual says to raise that for a large restore.
