@@ -108,6 +108,6 @@ sequenceDiagram
 5. **A late grant is resolved, and never released.** That grant may have committed the payment. The home's `accepted` can overtake a grant with
    no fault at all, and then settles every input that was asked for.
 
-Three kinds of attempt make no Offer: a later ticket, one with more than 16 claims, and a link of a chain whose parent is still claiming at the same
+Three kinds of attempt make no Offer: a later ticket, one with more than 32 claims (16 before format 28), and a link of a chain whose parent is still claiming at the same
 validator. A chain's Commits are sent in order, so that its one shard judges each of them once. `tollgate_shard_offers_total` counts how Offers
 became Commits. [The exhaustive check](../../crates/testing/sim/tests/claims/model/mod.rs) runs these rules through every interleaving of a few payments.

@@ -22,7 +22,7 @@ use crate::{Grant, Op, Requests, Ticket, Write};
 
 /// The most inputs that an offered ticket may claim. Matching grants to inputs takes quadratic time, and a wider
 /// payment gains little from one hop.
-pub const MAX_OFFERED_CLAIMS: usize = 16;
+pub const MAX_OFFERED_CLAIMS: usize = 32;
 /// What each entry costs beyond the bytes of its Commit.
 const OVERHEAD_BYTES: usize = 384;
 /// An Offer keeps its message for at least this long, and at most three times as long.

@@ -30,8 +30,8 @@ pub trait AttemptContext {
     fn ticket(&mut self) -> Ticket;
     /// A guess at whether one shard has both IDs. A wrong guess costs time and nothing else.
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool;
-    /// Whether the payment's first attempt should offer its Commit. Either answer is safe.
-    fn may_offer(&self, payment: &Payment) -> bool;
+    /// Whether the payment's first attempt, which has this many `claims`, should offer its Commit. Either answer is safe.
+    fn may_offer(&self, payment: &Payment, claims: usize) -> bool;
     fn emit(&mut self, effect: Effect);
 }
 
@@ -190,7 +190,7 @@ impl Attempt {
     #[inline(always)]
     fn claim_at_once(&mut self, world: &mut impl AttemptContext) {
         let claims = self.inputs_that_are(Hold::Wanted).count();
-        if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&self.payment) {
+        if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&self.payment, claims) {
             self.is_offered = true;
             self.ask(CallKind::Commit(self.ticket), Op::Offer(self.commit(Hold::Wanted)), false, world);
         }

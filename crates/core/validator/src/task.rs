@@ -11,7 +11,7 @@ use tollgate_payment::{
 };
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::{TIME_FOR_REPLY, TIME_TO_FINISH};
-use tollgate_topology::{ClientId, Now};
+use tollgate_topology::{ClientId, ClusterFormat, Now};
 
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
@@ -22,6 +22,9 @@ use crate::{Attempt, AttemptContext, CallKind, Effect};
 /// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
 /// deadline would be spent on a rapid series of attempts.
 const SHORTEST_WAIT: Duration = Duration::from_millis(100);
+/// The first format whose homes take an Offer with more claims than [`NARROW_OFFER_CLAIMS`].
+const WIDE_OFFERS_FORMAT: u16 = 28;
+const NARROW_OFFER_CLAIMS: usize = 16;
 
 pub(crate) struct Task {
     /// Tells this task from earlier ones that had the same slab index.
@@ -78,6 +81,7 @@ pub(crate) struct TaskContext<'a> {
     pub offered: &'a mut OfferedCalls,
     /// Whether writes that are offered now are [quiet](Waiting::is_quiet).
     pub is_quiet: bool,
+    pub format: ClusterFormat,
     pub shard_client: &'a mut ShardClient<CallOwner>,
     pub commit_order: &'a mut CommitOrder<Call<CallOwner>>,
     pub tickets: &'a mut TicketClock,
@@ -241,8 +245,9 @@ impl AttemptContext for TaskContext<'_> {
         self.shard_client.map().range(other.prefix()).contains(one)
     }
 
-    fn may_offer(&self, payment: &Payment) -> bool {
-        !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
+    fn may_offer(&self, payment: &Payment, claims: usize) -> bool {
+        (claims <= NARROW_OFFER_CLAIMS || self.format.uses(WIDE_OFFERS_FORMAT))
+            && !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
     }
 
     #[inline(always)]

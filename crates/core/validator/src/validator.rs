@@ -11,7 +11,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{
     RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE, TIME_FOR_LAST_WRITE, VERY_SLOW_WRITE,
 };
-use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
+use tollgate_topology::{ClientId, ClusterFormat, Formats, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
 use crate::attempt::retry_later;
@@ -65,6 +65,7 @@ impl ValidatorOutput {
 
 pub struct Validator {
     tuning: ValidatorTuning,
+    format: ClusterFormat,
     tasks: Slab<Task>,
     /// From when on a tick must look at the task at each index, or `Now::MAX` if there is none. A slow task is looked at once, and again when
     /// it has moved or is near its deadline.
@@ -99,6 +100,7 @@ impl Validator {
         let (shard_client, tickets) = (ShardClient::new(map), TicketClock::new(now, wall_clock, id));
         Self {
             tuning,
+            format: ClusterFormat::at(Formats::OF_THIS_BUILD.oldest),
             tasks,
             slow_at: Vec::new(),
             started: 0,
@@ -115,6 +117,10 @@ impl Validator {
             archive_queries: ArchiveQueries::default(),
             output,
         }
+    }
+
+    pub fn set_format(&mut self, format: ClusterFormat) {
+        self.format = format;
     }
 
     /// Starts a request. Exactly one response with this tag follows, by its deadline.
@@ -273,6 +279,7 @@ impl Validator {
             client,
             offered: &mut offered,
             is_quiet: false,
+            format: self.format,
             shard_client,
             commit_order,
             tickets,
@@ -395,6 +402,7 @@ impl Validator {
             client: *client,
             offered,
             is_quiet: false,
+            format: self.format,
             shard_client,
             commit_order,
             tickets,
@@ -680,6 +688,24 @@ mod tests {
         let is_claim =
             |op: &Op| matches!(op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }));
         sent.into_iter().find(|it| is_claim(&it.op)).expect("an input is claimed")
+    }
+
+    #[test]
+    fn a_wide_payment_is_offered_only_once_every_home_takes_that() {
+        let output = Output::new(SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+        let coins = (0..).map(|number| Draft::mint(number, vec![output]).seal().unwrap().spend(0));
+        let is_offered = |(format, claims): (u16, usize)| {
+            let half = |half, count| {
+                coins.clone().filter(move |it| it.coin.payment.prefix() >> 31 == half).take(count)
+            };
+            let total = Output { amount: Amount::new(2 * claims as u64).unwrap(), ..output };
+            let inputs = half(0, claims).chain(half(1, claims)).collect();
+            let payment = Draft::repeatable_transfer(inputs, vec![total]).seal().unwrap();
+            let mut validator = beside_two_shards();
+            validator.set_format(ClusterFormat::at(format));
+            matches!(claim_of(&mut validator, &payment).op, Op::Offer(_))
+        };
+        assert_eq!([(27, 16), (27, 17), (28, 32), (28, 33)].map(is_offered), [true, false, true, false]);
     }
 
     #[test]

@@ -127,7 +127,7 @@ impl AttemptContext for ModelContext<'_> {
         one.slot() == other.slot() || (self.joins_slots && one.slot().max(other.slot()) == 1)
     }
 
-    fn may_offer(&self, _: &Payment) -> bool {
+    fn may_offer(&self, _: &Payment, _: usize) -> bool {
         self.offers
     }
 
