@@ -53,6 +53,8 @@ pub type Taken = Vec<(Class, NodeId)>;
 struct Departures {
     timetable: Timetable,
     due: [Now; 2],
+    /// When the hub of a grid next writes to its own followers.
+    team_due: Now,
 }
 
 /// Where the node is among the teams.
@@ -132,8 +134,17 @@ impl Pacer {
     }
 
     pub fn keep_to(&mut self, now: Now, timetable: Option<Timetable>) {
-        let due = self.departures.as_ref().map_or([now; 2], |it| it.due);
-        self.departures = timetable.map(|timetable| Departures { timetable, due });
+        let (due, team_due) = self.departures.as_ref().map_or(([now; 2], now), |it| (it.due, it.team_due));
+        self.departures = timetable.map(|timetable| Departures { timetable, due, team_due });
+    }
+
+    /// The hub of a grid writes to its followers once a beat, with its entries, since each packet makes them write to their clients.
+    /// Returns whether that stop has come since the last call, or `None` on any other node.
+    fn take_team_stop(&mut self, now: Now) -> Option<bool> {
+        let departures =
+            self.departures.as_mut().filter(|_| self.seat.stops() == [Stop::Row, Stop::Column])?;
+        let next = departures.timetable.next(Stop::Entries, now);
+        Some(mem::replace(&mut departures.team_due, next) <= now)
     }
 
     pub fn is_follower_on_beat(&self) -> bool {
@@ -183,7 +194,8 @@ impl Pacer {
 
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
-        if let Some(Departures { timetable, due }) = &mut self.departures {
+        let takes_team = self.take_team_stop(now).unwrap_or(true);
+        if let Some(Departures { timetable, due, .. }) = &mut self.departures {
             // A node that is late makes up for both stops at once.
             let [is_row_due, is_column_due] = due.map(|it| it <= now);
             *due = self.seat.stops().map(|stop| timetable.next(stop, now));
@@ -191,8 +203,8 @@ impl Pacer {
             self.paid = first.min(second);
             self.last_cost = if first == second { timetable.beat.length } else { first.abs_diff(second) };
             self.take(taken, |seat, node, class, wanted| {
-                let is_due =
-                    seat.leads(node) || if seat.is_in_row(node) { is_row_due } else { is_column_due };
+                let is_line_due = if seat.is_in_row(node) { is_row_due } else { is_column_due };
+                let is_due = if seat.leads(node) { takes_team } else { is_line_due };
                 class == Class::Replication || (is_due && wanted <= now + LAZY_SLACK)
             });
             (self.unpaid_packets, self.longest_turn) = Default::default();
@@ -224,15 +236,15 @@ impl Pacer {
         }
     }
 
-    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off. After a commit it
-    /// takes a leader's replies to its followers too, and perhaps those of all requests.
+    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off. After a commit, or at
+    /// [its stop](Self::take_team_stop), it takes a leader's replies to its followers too, and perhaps those of all requests.
     pub fn take_replication(&mut self, now: Now, taken: &mut Taken) {
         let takes_all = self.has_committed && self.may_hurry_replies(now);
         // On the beat, other replies soon ride with the next entries.
-        let takes_teams = self.has_committed || self.departures.is_none();
+        let takes_team = self.take_team_stop(now).unwrap_or(self.has_committed || self.departures.is_none());
         self.take(taken, |seat, node, class, _| {
             class == Class::Replication
-                || class == Class::Request && (takes_all || takes_teams && seat.leads(node))
+                || class == Class::Request && (takes_all || takes_team && seat.leads(node))
         });
     }
 
@@ -455,6 +467,21 @@ mod tests {
             pacer.take_replication(now, &mut taken);
             assert_eq!(Vec::from_iter(taken.iter().map(|(_, node)| node.0)), told);
         }
+    }
+
+    #[test]
+    fn the_hub_of_a_grid_writes_to_its_followers_once_a_beat_though_it_makes_no_entries() {
+        let ((mut pacer, timetable, mut now), mut written) = (on_timetable(&teams(36, 3), 0), Vec::new());
+        for _ in 0..3 * timetable.beat.length.as_micros() / STEP.as_micros() {
+            pacer.add(now, NodeId(1), Class::Request);
+            now += STEP;
+            pacer.note_commit();
+            let mut taken = flushed(&mut pacer, now);
+            pacer.take_replication(now, &mut taken);
+            written.extend(taken.iter().map(|_| now));
+        }
+        assert_eq!(written.len(), 3);
+        assert!(written.iter().all(|&it| timetable.next(Stop::Entries, it - STEP) == it));
     }
 
     #[test]
