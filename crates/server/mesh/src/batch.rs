@@ -31,6 +31,7 @@ pub struct SendBatch<'a> {
     hub: &'a Hub,
     peer_table: Arc<PeerTable>,
     now: Now,
+    is_column_next: bool,
     to_list: Vec<(NodeId, Class)>,
     /// The refusals that this batch has sent: to whom, and of which destination.
     refused: Vec<(NodeId, NodeId)>,
@@ -45,6 +46,7 @@ impl<'a> SendBatch<'a> {
             hub,
             peer_table: hub.peer_table(),
             now: hub.now(),
+            is_column_next: hub.pacer.lock().is_column_next(),
             to_list: Vec::new(),
             refused: Vec::new(),
             sent: 0,
@@ -156,8 +158,8 @@ impl<'a> SendBatch<'a> {
         self.peer_table.peers.get(&node).map(Arc::as_ref)
     }
 
-    /// Chooses the next relay of a frame, from the first stage that works. Of two corners it takes the first, unless that is clearly
-    /// the slower, or is missed. Any later stage is better than a starved corner.
+    /// Chooses the next relay of a frame, from the first stage that works. Of two corners it takes the one whose stop comes next,
+    /// or else the row's, unless that is clearly the slower, or is missed. Any later stage is better than a starved corner.
     fn choose_relay(&mut self, header: FrameHeader, previous: NodeId) -> Option<NodeId> {
         let FrameHeader { from, to, relays_left: 1.., .. } = header else { return None };
         if self.peer(to).is_none() {
@@ -170,6 +172,9 @@ impl<'a> SendBatch<'a> {
                 continue;
             }
             let condition = |batch: &Self, node| batch.peer(node).map(Peer::condition).unwrap_or_default();
+            if self.is_column_next {
+                relays.reverse();
+            }
             if let [Some(first), Some(second)] = relays
                 && self.is_worse_corner(first, second)
             {

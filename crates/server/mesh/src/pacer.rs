@@ -147,6 +147,11 @@ impl Pacer {
         Some(mem::replace(&mut departures.team_due, next) <= now)
     }
 
+    /// Whether a hub on the beat writes along its column before it next writes along its row.
+    pub fn is_column_next(&self) -> bool {
+        self.departures.as_ref().is_some_and(|Departures { due: [row, column], .. }| column < row)
+    }
+
     pub fn is_follower_on_beat(&self) -> bool {
         self.departures.is_some() && self.seat.hub.is_none()
     }
@@ -448,6 +453,7 @@ mod tests {
                 stops.iter().for_each(|&(_, it)| pacer.add(now, NodeId(it), Class::Request));
                 now = timetable.next(stop, now);
                 assert_eq!(flushed(&mut pacer, now - STEP), []);
+                assert_eq!(pacer.is_column_next(), stop == Stop::Column);
                 assert_eq!(flushed(&mut pacer, now), [(Class::Request, NodeId(peer))]);
             }
         }
