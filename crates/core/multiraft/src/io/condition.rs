@@ -14,6 +14,7 @@ pub(crate) struct NodeCondition {
     witness_round_trip: Duration,
     is_stopping: bool,
     holds_proposals: bool,
+    holds_applying: bool,
 }
 
 impl NodeCondition {
@@ -80,6 +81,14 @@ impl NodeCondition {
 
     pub fn holds_proposals(&self) -> bool {
         self.holds_proposals
+    }
+
+    pub fn hold_applying(&mut self, holds: bool) {
+        self.holds_applying = holds;
+    }
+
+    pub fn holds_applying(&self) -> bool {
+        self.holds_applying
     }
 }
 

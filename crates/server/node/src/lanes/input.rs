@@ -32,12 +32,16 @@ pub enum LaneInput {
 }
 
 impl LaneInput {
+    pub fn is_finished_sync(&self) -> bool {
+        matches!(self, Self::Event(LaneEvent::Disk(DiskDone::Logged { .. })))
+    }
+
     /// Whether it moves a log entry towards its commit, or a follower's reply towards its client, and so should not wait for the next round.
     pub fn is_replication(&self) -> bool {
         match self {
             Self::FromPeer(message) => message.is_hurried,
-            Self::Event(LaneEvent::Disk(DiskDone::Logged { .. }) | LaneEvent::MarkReply(_)) => true,
-            _ => false,
+            Self::Event(LaneEvent::MarkReply(_)) => true,
+            _ => self.is_finished_sync(),
         }
     }
 }

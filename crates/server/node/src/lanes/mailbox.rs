@@ -198,6 +198,11 @@ impl Mailbox {
         (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
     }
 
+    /// Has a [`Turn::Remainder`] follow, though there may be no input for it.
+    pub fn want_remainder(&self) {
+        self.mail.lock().has_remainder = true;
+    }
+
     /// Swaps all input into the `empty` vector.
     pub fn take(&self, empty: &mut Vec<LaneInput>) {
         let mut mail = self.mail.lock();

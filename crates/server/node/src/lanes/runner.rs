@@ -29,8 +29,8 @@ use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 use super::mailbox::{Mailbox, Turn};
 use super::{
-    bell::Bell, callers::Callers, crowding::CROWDED, input::LaneInput, open_requests::OpenRequests,
-    shared::LaneShared,
+    applying::Applying, bell::Bell, callers::Callers, crowding::CROWDED, input::LaneInput,
+    open_requests::OpenRequests, shared::LaneShared,
 };
 use crate::data_dir::die_of;
 
@@ -55,6 +55,7 @@ pub struct LaneRunner<'a> {
     shard_replies: Callers<Option<ShardReply>>,
     /// When the leaders here were last allowed to make entries.
     last_entries: Instant,
+    applying: Applying,
     earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
     closed: Closures,
@@ -127,6 +128,7 @@ impl<'a> LaneRunner<'a> {
             abandonments: Callers::default(),
             shard_replies: Callers::default(),
             last_entries: Instant::now(),
+            applying: Applying::default(),
             earlier_polls: EarlierPolls([Instant::now(); 2]),
             closed: Closures::default(),
             has_credit: true,
@@ -198,6 +200,12 @@ impl<'a> LaneRunner<'a> {
         let may_commit =
             inputs.iter().any(|input| matches!(input, LaneInput::Event(LaneEvent::MarkReply(_))));
         self.lane.hold_bundles(is_on_beat && turn != Turn::Round && !may_commit);
+        let is_follower_on_beat = self.shared.mesh.next_team_stop(Instant::now()).is_some();
+        let acknowledges = inputs.iter().any(LaneInput::is_finished_sync);
+        self.lane.hold_applying(self.applying.is_held(turn, is_follower_on_beat, acknowledges));
+        if self.applying.wants_turn() {
+            mailbox.want_remainder();
+        }
         inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
