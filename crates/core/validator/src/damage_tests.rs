@@ -16,7 +16,7 @@ impl AttemptContext for Effects {
         false
     }
 
-    fn may_offer(&self, _: &Payment) -> bool {
+    fn may_offer(&self, _: &Payment, _: usize) -> bool {
         false
     }
 
