@@ -4,7 +4,7 @@ Subject: Witnesses
 
 - **Decision:** Leaders ask one node for the payments that they must [compare themselves with](stream-as-second-line.md). It reads in rounds, and a round serves only the questions that came before it.
 - **Status:** In use. It has run on one machine only.
-- **Key figure:** With 216 shards on 36 nodes and slow stores, every shard served after 10 s and 3,400 listings of streams. Before, that took 48 s and 32,800.
+- **Key figure:** With 216 shards on 36 nodes and slow stores, every shard served after 10 to 14 s and about 4,000 listings of streams. Before, that took 32 to 53 s and 19,000 to 35,000.
 - **What lost:** Each leader lists its own stream for the others, one reading that serves the whole start, and a summary in the stores.
 
 ## The problem
@@ -29,6 +29,32 @@ It reads for itself if all do, if it cannot leave a probe, or if the answer woul
 A round costs two or three listings for each stream. Rounds follow each other, so their number depends on how far apart the elections are, and not on how many nodes ask.
 
 A shard's first segment after the cut has up to ten seconds of earlier payments, and touches every range. One reader could not read all those whole in each round. So it seeks backwards for the last row group that is too early, and reads from there.
+
+## Figures
+
+Every process was killed under 3,000 payments a second, and started again. The time runs until each shard has accepted a mint. Both buckets were one stub in memory, in which a read or write took 40 ms, and a listing 100 ms with 37 at once. That gives the 370 listings a second of the full ledger's trace.
+These are probes, on nine cores of a shared machine. The two builds took turns on one ledger. The old was f2806541's release build, and the new a `quick` one. Counts are of both stores, and include what the first shards did while they waited for the last.
+
+| shards, nodes | build | seconds | listings of streams | for each shard | MB of streams read |
+| --- | --- | --- | --- | --- | --- |
+| 22, 6 | before | 3.0, 3.6, 4.6 | 650, 651, 679 | 30 | 5 |
+| | after | 3.6, 4.0, 4.1 | 200, 212, 204 | 9 | 1 to 3 |
+| 216, 36 | before | 48.5, 53.0, 31.9 | 32,774, 34,822, 18,839 | 87 to 161 | 214 to 400 |
+| | after | 10.3, 12.5, 13.7 | 3,435, 4,061, 4,078 | 16 to 19 | 76 to 100 |
+
+The small cluster took one round, and the large one two or three, of 1.6 to 2.8 s. The least is one round and each shard's look at its own stream, which is 8 listings for each shard. The gain of reading only a segment's end was not timed by itself: its test reads under an eighth of the bytes.
+
+We then made the stub four times slower, and had it answer one request in ten with 429. A run was ended after 70 s.
+
+| 216 shards | the first serves | half | all | listings of notes, marks and other small folders |
+| --- | --- | --- | --- | --- |
+| before | none | | | 5,551 |
+| one reader | 41.6 s | 50.3 | not all | 4,563 |
+| and [fewer second listings](../fixed-bugs/cold-start-lists-every-stream.md#the-cause) | 17.2, 20.2 | 27.0, 20.7 | 61.5, 51.3 | 234, 334 |
+
+Those last runs took up to five rounds, of 9 to 16 s, and no node read for itself. **The late rounds serve few shards.** There were about 340 elections for 216 shards, and each new leader asks anew. So does a shard whose own look has failed in either store. That is what to shorten next.
+
+Our first stub had a thread for each connection, and ran in the process that made the mints. With it one start of the new build served no shard in 85 s, and a founding timed out. The second was the stub's own timeouts. We lost the logs of the first, whose mints had probably expired, and which also made 2,346 listings outside the streams.
 
 ## What lost
 
