@@ -175,6 +175,7 @@
 - [What one client can make a lane do](bounded-turns.md)
 - [Credit from busy leaders](credit.md)
 - [One policy on overload: a first attempt](flow.md)
+- [Busy clients use a leader that has room, and leave a team that has none](leaders-with-room.md)
 - [A backlog should cost only its own length](lines.md)
 - [Polls, resends and forgeries](polls-and-forgeries.md)
 - [A node that recovers from retries by itself](retry-storms.md)

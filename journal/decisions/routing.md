@@ -2,7 +2,7 @@
 
 Subject: Packets and links
 
-- **Decision:** A busy client sends each request to a follower in its home's team, or in that team's row or column. Where all nodes lead, each is a team by itself. Distance is one factor in the cost by which it already balances.
+- **Decision:** A busy client sends each request to a member of its home's team, or in that team's row or column. Where all nodes lead, each is a team by itself. Distance is one factor in the cost by which it already balances.
 - **Status:** In use, in the Rust SDK. On separate machines it has run, but not in turns with an unrouted client.
 - **Key figure:** On six nodes at 200,000 a second, the median falls from 35 to 31 ms. The servers' CPU does not change, and in overload they accept 3 to 6% less.
 - **What lost:** Routing a light load, holding calls for a full window, and avoiding a slow endpoint more sharply.
@@ -77,7 +77,7 @@ stayed near 1.04 s in most runs when that became quicker, which points to the va
 
 ## Teams with one leader
 
-[A slow door is relieved, and a leader states a price](small-clients.md#in-detail), by later rules than these.
+[A slow door is relieved, and a leader states a price](small-clients.md#in-detail), by later rules than these. [A leader is now a door too.](leaders-with-room.md)
 
 A leader that has three nodes' shards should check no signatures. So a team's *doors* are its followers, and a node that is a team by itself is its own door.
 The rest of the rule stayed, with teams in the place of nodes. The tables above are of clusters in which every node leads.
@@ -100,11 +100,11 @@ optional, and a wrong or stale choice only costs the hops again. The Rust SDK [d
    packet for one or two requests costs a node more than it saves.
 2. **Call `GetLeaders` once a second.** It gives each range's leader, and every node's URL, team by team in the order of the grid. Use only the URLs that are in your own
    list, so that your token goes nowhere else. A client that knows the nodes by other names than their `api_address` cannot route.
-3. **Keep the first of these sets of links that you can fill.** When a link fails, or its door is clearly slower than most, the team's other door stands in. Then comes any other door, and a leader only if none is left.
-   - Every door, if there are at most nine.
+3. **Keep the first of these sets of links that you can fill.** When a link fails, or its door is clearly slower than most, another door of its team stands in. Then comes any other. Every member of a team is a door.
+   - Every door, if there are at most twelve, in at most nine teams.
    - One door of each team, if there are at most 100 teams and they have followers. These links need only half the rate.
    - One door in each column, if there are over nine teams. Follow a diagonal that you draw at random, so that you have most rows too.
-4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node whose team only shares a row or column with the home's, and by 16 for one
+4. **Choose for each request.** Leave out those that state the last resort, unless all do. Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node whose team only shares a row or column with the home's, and by 16 for one
    that shares neither, or by 2.5 and 4 where teams have followers. So a node that is slow, or whose team leads a hot shard, still gets less.
 
 The first two bytes of the ID are enough to find the home. Under `follow` they are bytes 20 and 21 of the body.

@@ -70,7 +70,7 @@ The later build took 4 to 15% more CPU in every turn, and we have not found whic
 
 ## In detail
 
-- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node states half a second, unless it is a team's follower. So does a leader whose queue is over 3 ms. That is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
+- **What a node states** is its [slowness](slowness.md), four waits for its lane, and a quarter of the last 100 ms' wait in its admission queue. A leader whose lane is crowded states eight waits and 3 ms more. A starved node states half a second, unless it is a team's follower. So does a leader whose lane is [nearly full](leaders-with-room.md), or whose queue is over 3 ms in its first 3 s. The latter is for a follower that has just been elected: on real machines, the first seconds after a zone's death looked worse while its clients left it by steps.
 - **A link's latency** is what the client has measured, plus four times what the node states. Both are forgotten over two seconds. Every 250 ms and 64 calls, the client asks each link that has been silent for 125 ms. A node that has answered such a question before is charged for any delay over 100 ms.
 - **A client is light** if it does not route, and makes under 9,000 calls a second. It sends runs of 128 calls to its links by their shares. Every 250 ms each link gives the quickest a share of d / (200 ms + 4d), where d is their difference, and gives the largest 0.04. So a link must be 10 ms quicker to gain.
 - A node also states [its stolen time](stolen-time.md#in-detail), and a client leaves a far slower one without steps.
