@@ -42,8 +42,16 @@ The limit is to read 8.5 GB once, which takes this disk about 4 s, and to spend 
 
 A large node writes its checkpoints twice as often, and twice as fast. By arithmetic, each replica writes about 420 bytes of them for a `retail` payment, where it wrote 210. The log's files took 3.6 GB and not 6.4.
 
-At 14,000 payments a second for 55 s, a node that wrote no checkpoint took 141 µs of CPU for a payment, with a p99 of 82 ms. One that wrote three took 151 µs, with 13 ms. That is seven times the added checkpoints, so the bound costs a replica about 1.4 µs for a payment, if all of that difference is theirs.
-These are one run each, and the p99 shows only that the machine's noise is larger. It needs separate machines. The other changes do nothing while a node runs.
+In a profile, 250 MB of checkpoints took about 0.8 s of CPU, a sixth of it on the lane. So the bound costs a replica about 0.7 µs for a payment. The other changes do nothing while a node runs.
+
+We also ran the large ledger at 14,000 payments a second for 55 s, twice with each bound. With the old one it finished no checkpoint, and with the new one it had a backlog of them, and wrote nearly all the time.
+
+| | CPU for a payment, µs | packets | bytes of disk | p99, ms |
+| --- | --- | --- | --- | --- |
+| The old bound | 141, 118 | 0.53, 0.53 | 1,847, 2,484 | 82, 72 |
+| The new one | 151, 150 | 0.79, 0.89 | 3,348, 3,169 | 13, 7 |
+
+**These settle nothing.** The disk was shared, and the runs differ in their batches, as the packets show. We did not trace why. The effect on p99 needs separate machines.
 
 ## What is left
 
