@@ -10,6 +10,8 @@ The simulator offered three teams up to three times their capacity, while nodes 
 The first run failed at its fifth seed. Two changes to [credit](../decisions/credit.md) then left one seed of 24 that fails: holding new work for any silent shard while the cluster is loaded, and a least credit of one call in place of two.
 At 0.3 ms a request, none of 24 failed.
 
+At 0eb89431, the test's first 400 seeds passed, and about one in a hundred of the next 2,000 failed. So it now plays up to 2,000.
+
 ## The cause
 
 While a home has no leader, the claims that wait for it grow old, and every replica that holds one asks for an Abort. Those need no credit, and a new leader is sent them all at once. In the failing seed that made a turn of 1.5 s, with about 1,000 Aborts.

@@ -331,10 +331,10 @@ fn random_crashes_and_slow_machines_amid_an_overload_leave_nothing_behind() {
     (0..3).for_each(|seed| play_random_faults(seed, 3));
 }
 
-/// Few seeds show the bug, and it stops at the first.
+/// About one seed in a hundred shows the bug, and any change of timing draws them anew. It stops at the first.
 #[test]
 fn claims_end_amid_an_overload_of_very_slow_machines() {
     known_bug("aborts-swamp-a-starved-leader", "outlasted its limit", || {
-        (0..400).into_par_iter().panic_fuse().for_each(|seed| play_random_faults(seed, 10))
+        (0..2000).into_par_iter().panic_fuse().for_each(|seed| play_random_faults(seed, 10))
     });
 }
