@@ -277,6 +277,7 @@
 - [Why `old-ledger` fails on a starved machine](old-ledger-when-starved.md)
 - [A second reading of the changed tests, and of two safety rules](review-of-changed-tests.md)
 - [An independent review of the fault tests that were removed or changed](review-of-successors.md)
+- [A second reading of the tests that were changed for speed](review-of-tests-changed-for-speed.md)
 - [Keeping the testers' scripts as the tests of open bugs](scripts-of-open-bugs.md)
 - [The simulator](simulator.md)
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)

@@ -15,7 +15,7 @@ A third voter in a surviving zone would let a leader take the quicker of two ack
 ## The method
 
 We extended a discrete-event model of a payment's waits under `gateways`. It is a throwaway of 570 lines of C, and is not in this repository.
-A machine has two cores, which its host stalls for lognormal times. Every packet, turn, sync and batch of signatures is a job on a thread. Costs and stalls were fitted by hand to 1.2.0's runs.
+A machine has two cores, which its host stalls for lognormal times. Every packet, turn, sync and batch of signatures is a job on a thread. Costs and stalls were fitted by trial to 1.2.0's runs.
 
 | p50 / p99, ms | measured | the model |
 | --- | --- | --- |
