@@ -80,7 +80,7 @@ pub enum Violation {
     WrongSeal(u32),
     #[error(
         "payment {id} was accepted twice, after a restore had forgotten it. Give up the second time, and all that followed, \
-         with --until {}",
+         with --by-timestamp --until {}",
         show_time(*until)
     )]
     AcceptedTwice { id: PaymentId, until: u64 },

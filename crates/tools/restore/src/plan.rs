@@ -132,10 +132,11 @@ impl Plan {
         old.source.check_founder(choice.issuer).await?;
         let (traces, marks) = (old.traces().await?, testimony.marked());
         let complete = old.complete_until(choice.issuer, old_cluster, scratch).await?;
-        let cut = choose_cut(old, complete, choice.until)?;
-        if cut < complete && !choice.is_by_timestamp {
-            old.check_timely(cut)?;
+        // This comes first, since the archive's end is no stand-in for a time at which timestamps were early.
+        if let Some(until) = choice.until.filter(|_| !choice.is_by_timestamp) {
+            old.check_timely(until)?;
         }
+        let cut = choose_cut(old, complete, choice.until)?;
 
         let (mut count, mut latest, mut longest) = (0, cut, 0);
         let is_candidate = |it: &tollgate_archive::Accepted| {
@@ -372,7 +373,7 @@ fn check_gaps(
 ) -> Result<()> {
     let Some(gap) = Gap::find(traces, ends) else { return Ok(()) };
     bail!(
-        "{}. Put that file back from a copy of the archive, or give up all that follows with --until {}",
+        "{}. Put that file back from a copy of the archive, or give up all that follows with --by-timestamp --until {}",
         tollgate_export::Error::Gap(gap),
         show_time(complete)
     )

@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use tollgate_admin::AlarmKind;
 use tollgate_archive::names;
 use tollgate_client::{FoundPayment, PaymentState};
-use tollgate_payment::{Address, Draft, Issuer};
+use tollgate_payment::{Address, Draft, Issuer, SignedPayment};
 
 use super::freezes::{AUTHORITY, address, ask, assert_frozen, by, start_freezable};
 use super::going_back::found_the_next;
@@ -123,9 +123,8 @@ async fn a_revoked_key_stays_revoked_in_a_restored_cluster_and_in_its_new_stores
     eventually("the refusal", refusal).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn until_refuses_a_clocks_time_at_which_timestamps_were_early() {
-    const OUTAGE_S: u32 = 50;
+/// Gives a mint from before the outage, and one from after it with its timestamp, which the archive has passed.
+async fn mint_around_an_outage(outage_s: u32) -> (TestCluster, [SignedPayment; 2], u64) {
     let mut old = TestCluster::start_as(spec(1)).await;
     let (stores, earlier) = (old.local.archive_dirs(), old.sign(&Draft::mint(0, vec![to(&old.alice, 1)])));
     old.via(0).submit(&earlier).await.unwrap();
@@ -136,7 +135,7 @@ async fn until_refuses_a_clocks_time_at_which_timestamps_were_early() {
     // The clocks jump as they do over an outage. One of the mints is then accepted before ledger time has caught up.
     let mut shift_s = 0;
     let (later, timestamp_us) = loop {
-        shift_s += OUTAGE_S;
+        shift_s += outage_s;
         shift_clock(&old, 0, shift_s);
         let mint = old.sign(&Draft::mint(shift_s.into(), vec![to(&old.alice, 1)]));
         let sent_us = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + u64::from(shift_s) * 1_000_000;
@@ -152,10 +151,31 @@ async fn until_refuses_a_clocks_time_at_which_timestamps_were_early() {
     let until = format!("--until {}", timestamp_us + 1_000_000);
     let plan = async || try_plan(old.local.dir(), &format!("--drill --by-timestamp {until}")).ok();
     eventually("the archive to pass that time", plan).await;
+    (old, [earlier, later], timestamp_us)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn until_refuses_a_clocks_time_at_which_timestamps_were_early() {
+    let (mut old, [earlier, later], timestamp_us) = mint_around_an_outage(50).await;
+    let until = format!("--until {}", timestamp_us + 1_000_000);
     let refusal = try_plan(old.local.dir(), &format!("--drill {until}")).unwrap_err();
     assert_says(&refusal, "ledger time was behind the clocks");
     let advice = refusal.split("give ").nth(1).unwrap().split(". If").next().unwrap();
     let new = start(found_the_next(&mut old, &format!("--retire {advice}")), &old.issuer, &old.alice).await;
     assert_eq!(new.via(0).status(earlier.id()).await.unwrap(), PaymentState::Accepted);
     assert_ne!(new.via(0).status(later.id()).await.unwrap(), PaymentState::Accepted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn until_refuses_the_archives_end_if_ledger_time_never_caught_up() {
+    let (mut old, _, timestamp_us) = mint_around_an_outage(7200).await;
+    old.local.kill_all();
+    let refusal = |flags: &str| try_plan(old.local.dir(), &format!("--drill {flags}")).unwrap_err();
+    let before_the_mint = format!("--until {}", timestamp_us + 7_000_000_000);
+    let too_late = refusal(&format!("--by-timestamp {before_the_mint}"));
+    let end = too_late.split("complete only up to ").nth(1).unwrap().split_whitespace().next().unwrap();
+    for flags in [format!("--until {end}"), before_the_mint] {
+        assert_says(refusal(&flags), "ledger time was behind the clocks");
+    }
+    try_plan(old.local.dir(), &format!("--drill --by-timestamp --until {end}")).unwrap();
 }
