@@ -56,5 +56,5 @@ pub use status::{
 pub use tollgate_archive_rules::Doubts;
 pub use tollgate_coins::TagKey;
 pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};
-pub use view::View;
+pub use view::{Fact, View};
 pub use witnesses::{WitnessError, WitnessLifecycle, WitnessProfile, WitnessRecord, Witnesses, machine_of};

@@ -5,8 +5,12 @@ use std::fmt::Debug;
 use std::fs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_directory::{
+    AlarmKind, CommandReply, DirectoryCommand, DirectoryMessage, Doubts, Fact, Genesis, Restored, View,
+};
 use tollgate_lane::LaneMessage;
-use tollgate_sim::{Scenario, sample_messages};
+use tollgate_payment::{Asset, OrderTally};
+use tollgate_sim::{Sample, Scenario, sample_messages};
 use tollgate_topology::{FORMAT, GroupId};
 use tollgate_witness_rules::{MarkReply, MarkRequest};
 
@@ -25,6 +29,11 @@ fn meaning(kind: &str, bytes: &[u8]) -> String {
         "LaneMessage" => read::<LaneMessage>(bytes),
         "MarkRequest" => read::<MarkRequest>(bytes),
         "MarkReply" => read::<MarkReply>(bytes),
+        "AlarmKind" => read::<AlarmKind>(bytes),
+        "DirectoryCommand" => read::<DirectoryCommand>(bytes),
+        "Fact" => read::<Fact>(bytes),
+        "Genesis" => read::<Genesis>(bytes),
+        "View" => read::<View>(bytes),
         _ => panic!("no message is a {kind}"),
     }
 }
@@ -49,6 +58,40 @@ fn check(format: u16) {
     }
 }
 
+fn sample(kind: &'static str, message: impl BorshSerialize) -> Sample {
+    Sample { kind, bytes: borsh::to_vec(&message).unwrap() }
+}
+
+fn genesis_in(sample: &Sample) -> Option<Genesis> {
+    let Ok(LaneMessage::Directory { message, .. }) = borsh::from_slice(&sample.bytes) else { return None };
+    let DirectoryMessage::Outcome(_, Ok(CommandReply::Joined(joined))) = *message else { return None };
+    Some(joined.genesis)
+}
+
+/// No simulated cluster has been restored.
+fn samples_of_doubts(genesis: Genesis) -> [Sample; 6] {
+    let euro: Asset = "EUR".parse().unwrap();
+    let doubts = Doubts { freezes: [euro].into(), issuers: [Asset::FOUNDING].into() };
+    let restored = |orders| Restored {
+        losses: Default::default(),
+        drill: None,
+        rotations: Vec::new(),
+        orders,
+        doubts: doubts.clone(),
+    };
+    let [without_orders, with_orders] =
+        [OrderTally::default(), OrderTally { orders: 2, frozen: 1, lost: [2].into(), ..Default::default() }]
+            .map(|it| Genesis { restored: Some(restored(it)), first_rotation: None, ..genesis.clone() });
+    [
+        sample("AlarmKind", AlarmKind::RestoreUnconfirmed),
+        sample("DirectoryCommand", DirectoryCommand::Confirm(euro)),
+        sample("Fact", Fact::Doubts(doubts)),
+        sample("View", without_orders.view()),
+        sample("View", with_orders.view()),
+        sample("Genesis", with_orders),
+    ]
+}
+
 #[test]
 #[ignore = "it rewrites the golden bytes"]
 fn record() {
@@ -57,10 +100,9 @@ fn record() {
         _ = Scenario::Teams.run(0);
     });
     // The sampler passes over a message that has no name but its own.
-    let disk_slow = borsh::to_vec(&LaneMessage::DiskSlow(GroupId::shard(0, 0))).unwrap();
-    samples.push(tollgate_sim::Sample { kind: "LaneMessage", bytes: disk_slow });
-    let line = |it: &tollgate_sim::Sample| {
-        format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes))
-    };
+    samples.push(sample("LaneMessage", LaneMessage::DiskSlow(GroupId::shard(0, 0))));
+    samples.extend(samples_of_doubts(samples.iter().find_map(genesis_in).expect("a node has joined")));
+    let line =
+        |it: &Sample| format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes));
     fs::write(path(FORMAT), String::from_iter(samples.iter().map(line))).unwrap();
 }
