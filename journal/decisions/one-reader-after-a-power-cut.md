@@ -23,12 +23,24 @@ A node leaves a new probe in the store, and sends it to the reader with its shar
 
 Each of these spends a coin twice. With all three, 2.2 million states have no harm. The model takes a reading as one step, so it does not show why the reader looks for the probe afterwards too: its mount may change meanwhile.
 
-The readers are the six newest nodes, from each zone in turn, and each store has another first one. A node goes on to the next if one is silent, fails or has an earlier build.
+The readers are the six newest nodes, from each zone in turn, and each store has another first one. A node goes on to the next if one is silent, fails, has an earlier build or [is late](#a-reader-that-is-slow).
 It reads for itself if all do, if it cannot leave a probe, or if the answer would pass 16 MiB. So a shard needs nothing that it did not need before.
 
 A round costs two or three listings for each stream. Rounds follow each other, so their number depends on how far apart the elections are, and not on how many nodes ask.
 
 A shard's first segment after the cut has up to ten seconds of earlier payments, and touches every range. One reader could not read all those whole in each round. So it seeks backwards for the last row group that is too early, and reads from there.
+
+## A reader that is slow
+
+A second reader of the code (a model) found two waits without a bound. We had thought that each call's time limit was enough, but a reading is thousands of calls.
+
+- **One reader with a slow way to the store paced every shard.** A reader's turn now lasts 30 s, about two rounds of the overloaded store below. The node then also asks the next, and takes the first answer. Each turn that runs out doubles the next.
+  So a store that takes 200 s for everybody gets three readers, and a node with six slow readers reads for itself after half an hour. A node that is itself a reader does so when its own turn comes.
+- **A reader whose own lane was stuck stopped its round,** since the round waited until that node had taken its share. A listener now has 10 s for each part, and is then dropped. It gets an error, never the mark of the end, and its shards ask again.
+
+A node passes over a reader for five minutes once a later one has overtaken it, or it has given that reader up. Our first version did not, and its test took over 60 s, since a node's next question waited out the turn again.
+A fixed turn lost: on a store that is slow for all, every leader would soon list every stream again. A bound by progress lost too, since a slow reader makes progress.
+The tests are `a_reader_whose_reading_goes_on_and_on_holds_up_no_shard_for_long`, `a_readers_turn_ends_when_it_fails_or_is_late`, `a_store_that_is_slow_for_all_gets_few_readers` and `a_listener_that_takes_nothing_is_dropped_with_an_error`. The figures below were taken before these bounds.
 
 ## Figures
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, Shared, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::{Instant, sleep, timeout};
@@ -34,6 +34,8 @@ const SPAN_US: u64 = 300_000_000;
 const PENDING_AFTER: Duration = Duration::from_millis(800);
 /// Another reader may have a better way to the store.
 const PROBE_WITHIN: Duration = Duration::from_secs(10);
+/// A listener whose lane is stuck delays the others by this much, once.
+const TAKE_WITHIN: Duration = Duration::from_secs(10);
 const ANSWER_KEPT_FOR: Duration = Duration::from_secs(10);
 /// A shard that has forgotten nothing gets little more than the payments that were under way when it stopped.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -117,6 +119,7 @@ struct Listener {
 pub(crate) struct Share(mpsc::Receiver<Part>);
 
 impl Share {
+    /// It fails if the round has dropped this listener, so a part of the payments never passes for all.
     pub async fn next(&mut self) -> Part {
         self.0.recv().await.ok_or(Error::Busy)?
     }
@@ -130,6 +133,8 @@ pub(crate) struct Readings {
     by_span: Mutex<BTreeMap<u64, Weak<Rounds<Listener>>>>,
     /// For each node's last query.
     answers: Mutex<BTreeMap<NodeId, (Probe, EncodedAnswer)>>,
+    /// When this node last gave up on each of its own [readers](crate::readers).
+    pub too_slow: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 /// Joins the next round of this node's reading of the store.
@@ -144,9 +149,7 @@ pub(crate) fn join(archiver: &Arc<Archiver>, store: usize, questions: Vec<Questi
     archiver.spawn(async move {
         let (_turn, mut listeners) = rounds.next(&reader, store).await;
         let end = read(&reader, store, &mut listeners).await.map(|()| None).map_err(Arc::new);
-        for listener in listeners {
-            _ = listener.parts.send(end.clone()).await;
-        }
+        deal(&mut listeners, std::iter::repeat(end)).await;
     });
     Share(share)
 }
@@ -163,14 +166,18 @@ async fn read(archiver: &Archiver, store: usize, listeners: &mut Vec<Listener>) 
     {
         let asked = Vec::from_iter(listeners.iter().map(|it| it.questions.clone()));
         let shares = compute(move || Vec::from_iter(asked.iter().map(|it| share_of(it, &payments)))).await;
-        for (listener, share) in std::mem::take(listeners).into_iter().zip(shares) {
-            if listener.parts.send(Ok(Some(share))).await.is_ok() {
-                listeners.push(listener);
-            }
-        }
+        deal(listeners, shares.into_iter().map(Some).map(Ok)).await;
     }
     tracing::debug!("read the ends of store {store} for {} shards in {:?}", ranges.len(), began.elapsed());
     Ok(())
+}
+
+/// Gives each listener its part, and drops those that have left or do not take it in time.
+async fn deal(listeners: &mut Vec<Listener>, parts: impl Iterator<Item = Part>) {
+    let give = |(listener, part): (Listener, Part)| async move {
+        listener.parts.send_timeout(part, TAKE_WITHIN).await.is_ok().then_some(listener)
+    };
+    *listeners = join_all(listeners.drain(..).zip(parts).map(give)).await.into_iter().flatten().collect();
 }
 
 /// It copies them, since each would keep its whole row group in memory.
@@ -239,4 +246,40 @@ async fn find(archiver: &Arc<Archiver>, query: RecentQuery) -> Result<RecentAnsw
 
 fn encode(answer: &RecentAnswer) -> Bytes {
     borsh::to_vec(answer).expect("a vector takes any bytes").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listener_that_takes_nothing_is_dropped_with_an_error() {
+        // The stuck one has room for one part. So it misses only the end, or payments too.
+        for count in [1, 3] {
+            let mut listeners = Vec::new();
+            let [mut stuck, mut sound] = [(); 2].map(|()| {
+                let (parts, share) = mpsc::channel(1);
+                listeners.push(Listener { questions: Vec::new(), parts });
+                Share(share)
+            });
+            tokio::spawn(async move {
+                for _ in 0..count {
+                    deal(&mut listeners, repeat(Ok(Some(Vec::new())))).await;
+                }
+                deal(&mut listeners, repeat(Ok(None))).await;
+            });
+            let take_all = async {
+                for _ in 0..count {
+                    assert!(matches!(sound.next().await, Ok(Some(_))));
+                }
+                assert!(matches!(sound.next().await, Ok(None)));
+            };
+            timeout(TAKE_WITHIN * 3 / 2, take_all).await.expect("the other is not held up");
+            sleep(2 * TAKE_WITHIN).await;
+            assert!(matches!(stuck.next().await, Ok(Some(_))));
+            assert!(stuck.next().await.is_err());
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
+use std::time::Instant;
 
 use futures::future::join_all;
 use tollgate_admin::AlarmKind;
@@ -282,12 +283,21 @@ async fn leaders_list_only_their_own_streams_after_a_power_cut() {
     cluster.wait_until_archived().await;
     cluster.wait_until_marks_are_copied().await;
     cluster.local.cut_power();
+    let cut = Instant::now();
     cluster.start_nodes_and_then_witnesses().await;
     cluster.assert_spendable(&coins).await;
     // The metric of listings would also count those of seals, which may come at any time.
     let logs = cluster.local.nodes().iter().map(|it| fs::read_to_string(it.log_path()).unwrap());
-    let readings = Vec::from_iter(logs.map(|log| log.matches("read the ends of store").count()));
+    let shards_served = |line: &str| -> Option<usize> {
+        line.split_once("read the ends of store")?.1.split_whitespace().nth(2)?.parse().ok()
+    };
+    let rounds = Vec::from_iter(logs.map(|log| Vec::from_iter(log.lines().filter_map(shards_served))));
+    let readings = Vec::from_iter(rounds.iter().map(Vec::len));
     assert!(readings[..3] == [0; 3] && readings[3..].iter().sum::<usize>() >= 2, "{readings:?}");
+    // A round first gathers questions for 10 ms for each shard. Each of two stores may have watermarks in two spans.
+    let most = 2 * 2 * cut.elapsed().as_millis() as usize / (10 * shards.len());
+    assert!(readings.iter().all(|it| *it <= most), "{readings:?} are more than {most}");
+    assert!(rounds.concat().iter().any(|it| *it > 1), "no round is shared: {rounds:?}");
 }
 
 #[tokio::test]
@@ -331,4 +341,24 @@ async fn readers_that_are_frozen_or_dead_hold_up_no_shard() {
     }
     cluster.clients.truncate(3);
     cluster.assert_spendable(&coins).await;
+}
+
+/// The first reader of the first store finds every probe, and then waits for each segment.
+#[tokio::test]
+async fn a_reader_whose_reading_goes_on_and_on_holds_up_no_shard_for_long() {
+    let cluster = TestCluster::start_as(with_readers()).await;
+    let coins = cluster.coins(24).await;
+    cluster.wait_until_archived().await;
+    let (mut cluster, _) = cut_the_power_of(cluster).await;
+    let [library, link] = ["hung_mount.so", "hung"].map(|name| cluster.local.dir().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hung_mount.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    symlink(cluster.local.archive_dir().join(names::streams(0)), &link).unwrap();
+    let variables = [("LD_PRELOAD", &library), ("HUNG_MOUNT", &link)];
+    let variables = variables.map(|(name, path)| (name.into(), path.display().to_string()));
+    cluster.local.node_mut(4).env.extend(variables);
+    cluster.start_nodes_and_then_witnesses().await;
+    cluster.assert_spendable(&coins).await;
+    let log = fs::read_to_string(cluster.local.node(4).log_path()).unwrap();
+    assert!(!log.contains("read the ends of store 0"), "its reading did not hang");
 }
