@@ -3,7 +3,7 @@
 Subject: Packets and links
 
 - **Decision:** The stops of a grid of teams lie 3.4 to 4 ms apart, on the same beat of 9 ms. A leader bundles its replies. The grid stays.
-- **Status:** In use. **The target's p99 of 100 ms is still missed,** and a team's shards still have their own fixed costs.
+- **Status:** In use, but the beat [is now 8 ms](five-small-changes.md#the-beat), with closer stops. **The target's p99 of 100 ms is still missed,** and a team's shards still have their own fixed costs.
 - **Key figure:** On 63 machines, stops 3 ms apart had a median second of 60 / 118 ms, against 66 / 129 at 2.25 ms. That is one run, with the forms in turns.
 - **What lost:** Direct links among 36 leaders, longer beats, a round that waits for its commit, links without BBR, and keeping grants quiet for longer.
 

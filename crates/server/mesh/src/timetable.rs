@@ -5,7 +5,7 @@
 //! *stops*: followers write to their leaders, hubs write along their rows, then along their columns, and then they make entries.
 //!
 //! It is only a matter of speed. A message that misses a stop waits for a whole beat, so the stops of a grid of teams lie further apart
-//! than most trips between busy machines take. See journal/decisions/missed-stops.md.
+//! than most trips between busy machines take. See journal/decisions/missed-stops.md and five-small-changes.md.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -31,10 +31,9 @@ pub struct Beat {
 
 impl Beat {
     const ROW_OF_TEAMS: Self = Self { length: SHORTEST_BEAT, stops_us: [0, 2_333, 2_333, 4_666] };
-    /// A follower's packet is the largest, and may wait for its signatures. A commit has 11.2 ms until the second row's stop after its
+    /// A follower's packet is the largest, and may wait for its signatures. A commit has 10.8 ms until the second row's stop after its
     /// entries, and its grants are then in the entries two beats after their Claims.
-    const GRID_OF_TEAMS: Self =
-        Self { length: Duration::from_millis(9), stops_us: [0, 4_000, 7_400, 10_800] };
+    const GRID_OF_TEAMS: Self = Self { length: Duration::from_millis(8), stops_us: [0, 3_200, 5_800, 8_400] };
     const GRID_OF_NODES: Self = Self { length: SHORTEST_BEAT, stops_us: [0, 0, 2_333, 4_666] };
 
     /// A few nodes that share the leading have no beat, since their rounds are far shorter than one.
@@ -107,16 +106,16 @@ mod tests {
     }
 
     #[test]
-    fn on_a_grid_of_teams_no_stop_is_missed_by_trips_of_three_ms_and_commits_of_eleven() {
+    fn on_a_grid_of_teams_no_stop_is_missed_by_trips_of_two_and_a_half_ms_and_commits_of_ten() {
         let (timetable, ms) = (CommonClock::default().timetable(BEAT), Duration::from_millis);
         let cross = |ready| {
-            let row = timetable.next(Stop::Row, ready);
-            timetable.next(Stop::Entries, timetable.next(Stop::Column, row + ms(3)) + ms(3))
+            let (row, trip) = (timetable.next(Stop::Row, ready), ms(5) / 2);
+            timetable.next(Stop::Entries, timetable.next(Stop::Column, row + trip) + trip)
         };
         let sent = timetable.next(Stop::Team, Now::ZERO);
         let claimed = cross(sent + ms(3));
-        assert!(claimed - sent < ms(11));
-        assert_eq!(cross(claimed + ms(11)) - claimed, 2 * BEAT.length);
+        assert!(claimed - sent < ms(9));
+        assert_eq!(cross(claimed + ms(10)) - claimed, 2 * BEAT.length);
     }
 
     #[test]
