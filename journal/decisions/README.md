@@ -148,6 +148,7 @@
 - [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
 - [Signatures without IFMA](fallback-verifier.md)
 - [Fewer turns, and replication that does not wait](fewer-turns.md)
+- [Four small changes and a shorter beat](five-small-changes.md)
 - [The fixed costs: threads, wake-ups and rounds](fixed-costs.md)
 - [The tail and the hard cases on a quiet machine](hard-cases-on-one-machine.md)
 - [Six nodes on one machine: haste, and what limits capacity](haste.md)

@@ -53,7 +53,7 @@ Cells give p50 and the share over 100 ms. In the third column, clients also sent
 A shorter beat lowers the median, and costs a leader 0.01 to 0.06 of a core at 8 ms, 0.07 at 7 and 0.18 at 5. That tells once leaders are full. With `retail` at 500,000 on 63 machines, 7 ms took the share over 100 ms from 5.0% to 6.9%.
 Overloaded, 7 ms accepted 701,000 and 692,000 a second, against 721,000 and 740,000 with no change at all. A beat of 8 ms lost nothing at a million a second on the full ledger: 81.4 / 256 against 81.9 / 261.
 
-**These hosts were quiet.** The stops now lie 2.6 ms apart, and on [noisier ones](missed-stops.md#what-a-trip-takes) a tenth of the trips took 3 or 4 ms. There the old form may be the better one. We have not run the new one in an overload either.
+**These hosts were quiet.** The stops now lie 2.6 ms apart, and on [noisier ones](missed-stops.md#what-a-trip-takes) a tenth of the trips took 3 or 4 ms. There the old form may be the better one. We have not run the new one in an overload either, nor a sweep's chain on a grid, whose links may now take different corners.
 
 ## What lost
 

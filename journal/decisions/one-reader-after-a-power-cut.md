@@ -3,7 +3,7 @@
 Subject: Witnesses
 
 - **Decision:** Leaders ask one node for the payments that they must [compare themselves with](stream-as-second-line.md). It reads in rounds, and a round serves only the questions that came before it.
-- **Status:** In use. It has run on one machine only.
+- **Status:** In use. On [the full ledger](where-the-time-goes.md#restarts), every shard served after 18 to 35 s.
 - **Key figure:** With 216 shards on 36 nodes and slow stores, every shard served after 10 to 14 s and about 4,000 listings of streams. Before, that took 32 to 53 s and 19,000 to 35,000.
 - **What lost:** Each leader lists its own stream for the others, one reading that serves the whole start, and a summary in the stores.
 

@@ -3,7 +3,7 @@
 Subject: Disks and memory
 
 - **Decision:** One parallel reading finds the log's stamps and records. A replay goes on past notes about the group, and does not read again the history that it is about to rewrite. A lane's logs may reach half the size of its states, and not all of it.
-- **Status:** In use. It has been measured on one busy machine, and not under a limit on memory.
+- **Status:** In use. These figures are from one busy machine. On [the full ledger](where-the-time-goes.md#restarts) a node was ready after 13 to 14 s.
 - **Key figure:** With 110 million coins on two cores and a cold cache, loading took 8.8 to 11.5 s, against 21.7 to 28.3.
 - **What lost:** Checking a checkpoint only while it loads, and skipping the log's free files. Neither was built.
 

@@ -3,7 +3,7 @@
 Subject: Restores and audits
 
 - **Decision:** Workers also follow the streams and count the serials. A reader fetches its part of the spends in a few large reads. `found` takes the plan's recent count.
-- **Status:** In use. These figures are from one machine, and those for 4 billion coins are arithmetic.
+- **Status:** In use. These figures are from one machine, or are arithmetic. [The full ledger then took 17 minutes](where-the-time-goes.md#the-third-restore).
 - **Key figure:** With ten times the ledger, the commands made 7,514 calls against 7,362. Before, they made 25,378 against 13,585.
 - **What lost:** Nothing that was built. The nodes still read the archive three times, which is now the longest step.
 

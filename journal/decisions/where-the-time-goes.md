@@ -2,14 +2,95 @@
 
 Subject: Speed
 
-- **Decision:** Team leaders stay, with credit. Next come less work for a follower, fewer hops for small clients, and a way round a starved team.
-- **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on four sets of hosts.
-- **Key figure:** With 4 billion coins on 126 machines and a zone down, all 500,000 a second of `gateways` were accepted in three runs of two minutes. The p99 was 272, 211 and 256 ms.
-- **What lost:** Team leaders without credit, shorter beats, real-time priorities, pinned lanes and cores that never sleep.
+- **Decision:** Team leaders stay, with credit. Next come a way round a starved witness or follower, and an even spread of small clients.
+- **Status:** The target is **missed.** The full ledger has run with witnesses and two stores on five sets of hosts.
+- **Key figure:** With 4 billion coins on 126 machines and a zone down, all 500,000 a second of `gateways` were accepted in six runs of two minutes. The p99 was 132 to 189 ms, and the hardware's limit 32.
+- **What lost:** Team leaders without credit, beats under 8 ms, real-time priorities, pinned lanes and cores that never sleep.
 
 ## The table
 
-These are two runs of `gateways` at 500,000 a second on the full ledger, at 7d18512b. The second is the best of three, and [the manual](../../docs/performance.md#the-full-ledger) has the others.
+This is `gateways` at 500,000 a second on the full ledger with a zone down, with [the small changes](five-small-changes.md). It is the second of six runs, and [the manual](../../docs/performance.md#the-full-ledger) has the others.
+
+| | measured | the limit | how the limit is counted |
+| --- | --- | --- | --- |
+| The typical payment, ms | 67 | 11 | [A bare program](../../results/machines/probes/bare.c) makes a payment's fewest trips and syncs on the same machines, with the same widths, at 2,000 a second. |
+| The slowest 1%, ms | over 167 | 32 | the same |
+| The servers' CPU for a payment, µs | 107 | 18 | [each step's necessary work](../../docs/performance.md#the-roofline) |
+
+**The aim of twice the limit is far off:** the waits are six and five times theirs. The bare program sends each message by itself, which at the full rate would, by proportion, take about twenty times the cores that there are.
+
+| ms in each phase | typical | slowest 1% |
+| --- | --- | --- |
+| client, API and retries | 12 | 20 |
+| admission and signatures | 6 | 29 |
+| validator, and rivals | 1 | 2 |
+| the claim's hops | 5 | 25 |
+| the claim's queue, sync, replication and marks | 7 | **46** |
+| the commit's hops, and the reply's | **25** | 43 |
+| the commit's queue, sync, replication and marks | 11 | 44 |
+
+Cells give the median machine, the one at 90% and the last.
+
+| | 36 leaders | 36 followers | 12 witnesses |
+| --- | --- | --- | --- |
+| cores computing, in Tollgate's threads | 0.61, 0.68, 0.79 | 0.84, 0.98, 1.01 | 0.13, 0.14, 0.15 |
+| cores sending and receiving: the tunnel and the kernel | 0.48, 0.56, 0.58 | 0.49, 0.56, 0.57 | 0.26, 0.31, 0.31 |
+| cores taken by the host | 0.02, 0.07, 0.12 | 0.03, 0.12, **1.22** | 0.01, 0.05, 0.06 |
+| cores idle, waiting for a stop or a peer | 0.86, 0.94, 1.12 | 0.56, 0.83, 0.94 | 1.61, 1.65, 1.66 |
+| the share of time in which the disk was busy | 0.06, 0.09, 0.11 | 0.07, 0.12, 0.40 | 0.11, 0.13, 0.13 |
+| payments that it took from clients, a second | 825, 4,710, 8,419 | 11,068, 21,525, **27,133** | |
+
+### What stands in the way
+
+| `gateways` at 500,000 with a zone down | p50 / p99, ms | stalls over 10 ms, a minute for each core: the median machine; the worst | the most that a host took |
+| --- | --- | --- | --- |
+| the bare program | 11 / 32 | 0; 60 | 31% |
+| few coins, the archive discarded, four beats in turns | 55 / 103 | 1; 23 | 20% |
+| the full ledger for 60 s, with no checkpoint, two beats in turns | 60 / 126 | 6; 33 | 27% |
+| the full ledger, with checkpoints and recording clients | 67 / 189, 67 / 167, 61 / 146 | 18, 14, 8; 308, 336, 336 | 41%, 61%, 61% |
+| the restored ledger with no other client, and no checkpoint in its first run | 65 / 154, 62 / 132, 62 / 136 | 12, 7, 7; 158, 84, 30 | 39%, 17%, 32% |
+
+1. **One starved machine that a majority needs.** In the first three long runs, one follower lost 41 to 61% of its time. It shed its clients, but every commit of its team still waited for it. On 63 machines, one such witness took the slowest 1%'s replication from about 25 ms to 87.
+   The other witnesses of its zone had room, so moving its seats is the cheapest next step. For a follower, [a third voter](a-third-voter.md) would need a machine of its own.
+2. **Stalls that grow with our own work.** The median machine hardly stalls with the archive discarded, and 6 to 18 times a minute with the full ledger and its stores, checkpoints or not, though its host takes under 2% throughout. Most of that time, both cores stop at once.
+   We infer that the host holds back a machine that bursts, and have not measured the host. [The shorter log](quicker-starts.md) doubled the checkpoints, and **we did not time the tail with and without it.**
+3. **Uneven followers.** The busiest take twice the mean, and the slowest payments wait 11 to 24 ms for admission. Leaders have room, but [giving them small clients lost](leaders-with-room.md#small-clients-should-stay-off-the-leaders).
+4. **The stops.** Hops take 30 ms of the typical 67, and a shorter beat [costs more than it saves](five-small-changes.md#the-beat) in the tail.
+
+We had thought that the hosts' own stalls put 100 ms out of reach. **On these hosts they did not:** idle or lightly loaded, the median machine never stalled for 10 ms.
+
+### Restarts
+
+Cells give the median, 90% and the last, in seconds from the start of the processes, with a cold cache.
+
+| every process is killed | nodes are ready | shards answer a read | listings |
+| --- | --- | --- | --- |
+| just after the import | 12, 15, 15 | 14, 15, 18 | 4,353 |
+| after two short loads, with a zone that had missed one | 16, 19, 28 | 18, 19, 22 | 4,732 |
+| after the three long runs, and that zone's return | 20, 24, 28 | 23, 29, **35** | 9,480 |
+
+No witness's copy of its marks held up a start. We did not look at those copies between the kill and the start, so the guess about MinIO is still untested. One node by itself was ready after 13.2, 12.9 and 13.8 s.
+
+When the dead zone returned, our probe got no answer for nine shards within 30 s. It asked three random nodes for each, and by chance eight would have drawn only nodes that were catching up. We infer that cause, and did not trace it.
+
+### The third restore
+
+It had 4,010,591,395 coins and 340 million payments, no export, and 108 workers. The load had stopped, and the archive had everything. **It finished and passed its audit after 16.8 minutes.**
+
+| step | the command, s | the machines: median, 90%, last |
+| --- | --- | --- |
+| Following the streams | 41 | 15, 18, 28 |
+| Sorting the spends | 120 | 76, 98, 118 |
+| Counting | 186 | 105, 122, 181 |
+| Reading beyond the cut four times, parents and sealed IDs | 180 | the command nearly alone |
+| The rest of `found` | 49 | 11, 16, 24 |
+| Loading three replicas, and the audit | 430 | 256, 308, 426 |
+
+One reading of the archive takes the median worker under two minutes, which we take as the limit. Every shard served after 286 s of loading. We did not trace why three nodes took two minutes longer.
+
+## At 7d18512b
+
+These are two runs of `gateways` at 500,000 a second on the full ledger, at 7d18512b. The second is the best of three, whose p99 was 272, 211 and 256 ms. `retail` at a million had 255, 467 and 301.
 
 | | every zone up | a zone down | the limit |
 | --- | --- | --- | --- |
@@ -272,3 +353,4 @@ We wrote each down before borrowing its cluster.
 16. On 63 machines with a zone down: how long do the hosts stall, and what do a payment's bare trips and syncs take there? What does each of five small changes gain, and each length of the beat, in turns of a few seconds? What do they gain together over 7648fcd8?
     One machine cannot say: its packets are far cheaper, and it has no grid of teams at that load.
 17. On the full ledger with those changes: what is the headline, and where does its time go? How soon does every shard serve after every process is killed? Does a restore finish, and in 30 minutes?
+18. Does the restored ledger carry the headline, and was the recording client a part of its tail? We asked this on the machines of question 17, and wrote it down while it ran.

@@ -228,6 +228,7 @@
 - [Without witnesses, two disks of three lost acks if one had missed a split](disk-without-a-record-casts-no-vote.md)
 - [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [After a start from a backup, a restore called a sound segment damaged](false-watermarks.md)
+- [A restore of 4 billion coins had never been run to its end](full-ledger-was-never-restored.md)
 - [`--give-up-plan` also hid the later plan that had founded a cluster](given-up-plan-hides-a-later-one.md)
 - [The stores that a restore left behind still counted as originals](left-stores-stay-originals.md)
 - [After a restore that lost a freeze or a rotation, a frozen owner could spend, or an old issuer mint](lost-order-thaws-an-owner.md)

@@ -3,7 +3,7 @@
 Subject: Witnesses
 
 - **Found by:** its developers (models), on the full ledger.
-- **Outcome:** Fixed, and measured on one machine only. [A late shard's wait](../open-bugs/late-shard-reads-its-absence.md) still grows with its absence.
+- **Outcome:** Fixed. [The full ledger](../decisions/where-the-time-goes.md#restarts) served after 18 to 35 s, where it took 4.3 minutes. [A late shard's wait](../open-bugs/late-shard-reads-its-absence.md) still grows with its absence.
 - **Test:** `leaders_list_only_their_own_streams_after_a_power_cut` counts the readings, bounds them by the time that has passed and wants some to be shared, and `a_process_that_starts_does_not_repeat_a_slow_listing_many_times` the second requests. `a_shard_that_went_back_learns_so_from_its_readers_and_does_not_believe_those_with_old_copies` and the model `cold_start` check the rules.
 - **Cost:** A small cluster with buckets starts under a second later. A frozen reader costs 2 to 5 s. A listing of notes or of copies of marks that meets a broken connection is made again after 3 s, and not 0.2.
 

@@ -25,7 +25,6 @@
 - [In Go, TypeScript and Java, a frozen payer's transfers stall other payers'](frozen-payer-stalls-other-transfers.md)
 - [A few frozen payments stall the rest of a list in `submit_all`](frozen-payment-stalls-a-list.md)
 - [A full disk raises an alarm in `status`, but no alert](full-disk-raises-no-alert.md)
-- [A restore of 4 billion coins with no export has never been run to its end](full-ledger-was-never-restored.md)
 - [A hung database delays the transfers of other databases' owners](hung-database-delays-other-owners.md)
 - [A node whose disk hangs passes both probes for 30 s](hung-disk-passes-probes.md)
 - [Idle readers delay others' feeds, and a paying token can keep a node's API busy](idle-readers-delay-the-feed.md)
@@ -62,7 +61,7 @@
 - [A flood of one shop's refunds stops the transfers of all others](refunds-stop-others-transfers.md)
 - [A sale can be refunded too much](refunds-that-the-index-cannot-count.md)
 - [Some refusals name the wrong cause](refusals-name-the-wrong-cause.md)
-- [A full node takes about 10 s to restart](restarts-are-slow.md)
+- [A full node takes over 10 s to restart](restarts-are-slow.md)
 - [After a restore, a wrong clock can let a wallet's copy take an invoice again](restore-needs-right-clocks.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)

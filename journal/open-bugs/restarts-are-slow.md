@@ -1,8 +1,8 @@
-# A full node takes about 10 s to restart
+# A full node takes over 10 s to restart
 
-- **Outcome:** Partly fixed. [A start now takes less than half as long](../decisions/quicker-starts.md) on one machine. It took 23 s on separate ones, where it has not been timed again.
+- **Outcome:** Partly fixed. [A start now takes less than half as long](../decisions/quicker-starts.md) on one machine. On [separate ones](../decisions/where-the-time-goes.md#restarts) it took 23 s, and now takes 13 to 14.
 - **Test:** None yet.
-- **Still open:** A node with 110 million coins takes 9 to 12 s to restart on two cores, and a second fault meanwhile stops its shards. A returning node may take clients too early, and a full one said `ledger_full` for 25 s.
+- **Still open:** A node with 110 million coins takes 13 to 14 s to restart on two cores, and a second fault meanwhile stops its shards. A returning node may take clients too early, and a full one said `ledger_full` for 25 s.
 
 It showed in our own runs.
 

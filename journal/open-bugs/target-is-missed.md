@@ -1,8 +1,8 @@
 # The target for speed is missed
 
-- **Outcome:** Not reached.
+- **Outcome:** Partly fixed, by [a few milliseconds](../decisions/five-small-changes.md).
 - **Test:** None yet.
-- **Still open:** The target for speed is missed. p99 is over twice its 100 ms, and two million payments a second are not carried. [The figures](../../docs/performance.md#the-full-ledger) do not include a storm of rivals beside a sweep at the peak.
+- **Still open:** The target for speed is missed. p99 is up to twice its 100 ms, and two million payments a second are not carried. [The figures](../../docs/performance.md#the-full-ledger) do not include a storm of rivals beside a sweep at the peak, or a day's audit.
 
 It showed in our own runs.
 
